@@ -1,72 +1,158 @@
 package almanac.server.config;
 
 import almanac.engine.core.Limit;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.List;
+import java.util.function.Predicate;
 
-/** Every name that {@code settings} in cluster.json may hold. Each default lies with the code that reads the setting. */
+/** Every name that {@code settings} in cluster.json may hold. The code that reads a setting applies its default. */
 public final class KnownSettings {
-    private static final long TEN_YEARS_SECONDS = 10L * 366 * 24 * 60 * 60;
+    /** The values that a setting takes, in words and as a test. */
+    public record Values(String words, Predicate<String> include) {}
 
-    private static final String ON_CLASH = "on_clash";
+    /** {@code byDefault} and {@code meaning} are Markdown, for the reference of settings. */
+    public record Setting(String name, Values values, String byDefault, String meaning) {}
 
-    private record Range(long least, long most) {}
+    private static final Values UP_TO_TEN_YEARS = number(1, 10L * 366 * 24 * 60 * 60);
+    private static final Values SWITCH = new Values("true or false", List.of("true", "false")::contains);
 
-    private static final Map<String, Range> NUMBERS = withTenantLimits(Map.ofEntries(
-            number("history_seconds", 1, TEN_YEARS_SECONDS),
-            number("history_uploads", 0, 1000),
-            number("idempotency_seconds", 1, TEN_YEARS_SECONDS),
-            number("upload_idle_seconds", 1, TEN_YEARS_SECONDS),
-            number("stall_seconds", 1, 86_400),
-            number("stop_notice_seconds", 0, 3600),
-            number("cache_megabytes", 1, 1 << 20),
-            number("budget_megabytes", 32, 1 << 20),
-            number("default_copies", 1, 1000),
-            number("delete_mib_per_second", 0, 1 << 20),
-            number("build_threads", 1, 1024),
-            number("copy_threads", 1, 1024),
-            number("event_loops", 1, 256),
-            number("pointer_election_millis", 10, 60_000),
-            number("pointer_snapshot_bytes", 1, 1L << 40),
-            number("pointer_feed_bytes", 1, 1L << 40),
-            number("pointer_leader_feed_rate", 0, 1L << 40),
-            number("store_capacity_bytes", 1, Long.MAX_VALUE),
-            number("store_log_file_bytes", 1, 1 << 30),
-            number("store_sync_slice_mib", 1, 1024),
-            number("store_bulk_syncs", 1, 64),
-            number("store_scrub_mib_per_second", 1, 1 << 20),
-            number("store_scrub_pause_millis", 1, Integer.MAX_VALUE),
-            number("store_repair_millis", 1, 60_000)));
+    /** The code that reads such a setting checks its form. */
+    private static final Values TEXT = new Values("text", _ -> true);
 
-    /** The code that reads these checks their form. */
-    private static final Set<String> TEXTS =
-            Set.of("s3_endpoint", "s3_region", "s3_bucket", "s3_prefix", "tls_certificate", "tls_key", "tls_ca");
-
-    private static final Set<String> SWITCHES =
-            Set.of(ClusterConfig.TLS, "allow_plaintext_network", "compress_data_files");
+    public static final List<Setting> ALL = List.of(
+            new Setting("history_seconds", UP_TO_TEN_YEARS, "86400", "How long a version stays in the history."),
+            new Setting("history_uploads", number(0, 1000), "3", "How many earlier uploads the history keeps."),
+            new Setting("idempotency_seconds", UP_TO_TEN_YEARS, "86400", "How long a write's outcome is kept."),
+            new Setting("upload_idle_seconds", UP_TO_TEN_YEARS, "86400", "When an idle upload in parts is aborted."),
+            new Setting("default_copies", number(1, 1000), "3", "How many copies a new table gets."),
+            new Setting(
+                    "on_clash",
+                    new Values("edit, file or refuse", List.of("edit", "file", "refuse")::contains),
+                    "edit",
+                    "Who wins a clash in a table that has no setting of its own."),
+            tenantLimit(Limit.EDITS_PER_SECOND, "The edits that one node takes from a tenant."),
+            tenantLimit(Limit.KEYS_PER_SECOND, "The keys that one node looks up for a tenant."),
+            tenantLimit(Limit.STORAGE_BYTES, "The size of a tenant's tables, with the history of their edits."),
+            tenantLimit(Limit.TABLES, "How many tables a tenant may have."),
+            new Setting(ClusterConfig.TLS, SWITCH, "false", "Encrypts every port. Stop all nodes to change it."),
+            new Setting("tls_certificate", TEXT, "`tls/hosts/HOST.pem`", "The node's certificate and its chain."),
+            new Setting("tls_key", TEXT, "`tls/hosts/HOST.key`", "The certificate's key, as unencrypted PKCS #8."),
+            new Setting("tls_ca", TEXT, "`tls/ca.pem`", "The authorities that nodes trust."),
+            new Setting("allow_plaintext_network", SWITCH, "false", "Lets a node listen beyond loopback without TLS."),
+            new Setting("s3_endpoint", TEXT, "None", "The URL of the S3 server that replaces the store nodes."),
+            new Setting("s3_region", TEXT, "None", "The bucket's region."),
+            new Setting("s3_bucket", TEXT, "None", "The bucket, which must exist."),
+            new Setting("s3_prefix", TEXT, "None", "This cluster's folder in a bucket that several use."),
+            new Setting("stall_seconds", number(1, 86_400), "60", "The longest pause in a request's body."),
+            new Setting(
+                    "stop_notice_seconds",
+                    number(0, 3600),
+                    "10",
+                    "How long a stopping node keeps answering after it has told its load balancer that it is unready."),
+            new Setting(
+                    "budget_megabytes",
+                    number(32, 1 << 20),
+                    "A third of the heap, or a quarter on a builder; less as tables fill the heap",
+                    "The memory that requests may hold on each node."),
+            new Setting(
+                    "cache_megabytes",
+                    number(1, 1 << 20),
+                    "1/8 of the heap, or 1/32 on a serving node or one with several roles",
+                    "Each node's cache of small files."),
+            new Setting(
+                    "build_threads",
+                    number(1, 1024),
+                    "5/8 of the cores; fewer on a host with a serving node",
+                    "A builder's threads for parsing, comparing and packing."),
+            new Setting(
+                    "copy_threads",
+                    number(1, 1024),
+                    "2 to 8, by the cores",
+                    "A node's threads for fetching and indexing files."),
+            new Setting(
+                    "event_loops",
+                    number(1, 256),
+                    "1 to 4, by the cores",
+                    "Threads for HTTP, and as many again for RESP."),
+            new Setting(
+                    "compress_data_files",
+                    SWITCH,
+                    "true with S3 or several hosts",
+                    "Compresses small tables in the store, as large ones always are. Both forms stay readable."),
+            new Setting(
+                    "delete_mib_per_second",
+                    number(0, 1 << 20),
+                    "8",
+                    "How fast a node deletes large files, since freeing gigabytes at once can stall a virtual machine."
+                            + " It goes faster when room is short. 0 deletes at once."),
+            new Setting(
+                    "pointer_election_millis",
+                    number(10, 60_000),
+                    "300",
+                    "How long a silent leader keeps its place. Raise it on a slow network."),
+            new Setting(
+                    "pointer_snapshot_bytes",
+                    number(1, 1L << 40),
+                    "1/32 of the heap, up to 32 MiB",
+                    "How much Raft log is written before the map is saved whole."),
+            new Setting(
+                    "pointer_feed_bytes",
+                    number(1, 1L << 40),
+                    "1/32 of the heap, up to 64 MiB",
+                    "Memory for the map's recent changes. A node that is further behind fetches the whole map."),
+            new Setting(
+                    "pointer_leader_feed_rate",
+                    number(0, 1L << 40),
+                    "150000",
+                    "The changes that the leader sends out in a second before followers take that work over."),
+            new Setting(
+                    "store_capacity_bytes",
+                    number(1, Long.MAX_VALUE),
+                    "The whole disk",
+                    "The most that one store node may use."),
+            new Setting(
+                    "store_log_file_bytes",
+                    number(1, 1 << 30),
+                    "33554432",
+                    "The size at which a log of small objects is closed."),
+            new Setting(
+                    "store_sync_slice_mib",
+                    number(1, 1024),
+                    "1",
+                    "How much of an upload goes to the disk at once. More speeds uploads up, and slows edits down."),
+            new Setting(
+                    "store_bulk_syncs",
+                    number(1, 64),
+                    "2, or 1 where store nodes share a host",
+                    "How many such slices are written at once."),
+            new Setting(
+                    "store_scrub_mib_per_second",
+                    number(1, 1 << 20),
+                    "16",
+                    "How fast a store node rereads its disk to find damage."),
+            new Setting(
+                    "store_scrub_pause_millis",
+                    number(1, Integer.MAX_VALUE),
+                    "3600000",
+                    "The pause between two such passes."),
+            new Setting(
+                    "store_repair_millis",
+                    number(1, 60_000),
+                    "1000",
+                    "How often a store node asks each other one for objects that it lacks."));
 
     private KnownSettings() {}
 
     /** Throws {@link IllegalArgumentException}, so that a typo can't leave a default in force unnoticed. */
     static void check(String name, String value) {
-        Range range = NUMBERS.get(name);
-        if (name.equals(ON_CLASH)) {
-            if (!Set.of("edit", "file", "refuse").contains(value)) {
-                throw new IllegalArgumentException("the setting " + name + " must be edit, file or refuse");
-            }
-            return;
-        }
-        if (range == null && !TEXTS.contains(name) && !SWITCHES.contains(name)) {
-            throw new IllegalArgumentException("there is no setting '" + name + "'. Use one of " + names());
-        }
-        if (SWITCHES.contains(name) && !"true".equals(value) && !"false".equals(value)) {
-            throw new IllegalArgumentException("the setting " + name + " must be true or false");
-        }
-        if (range != null && !isWithin(value, range)) {
-            throw new IllegalArgumentException("the setting %s must be a whole number from %d to %d, not '%s'"
-                    .formatted(name, range.least(), range.most(), value));
+        Values values = ALL.stream()
+                .filter(setting -> setting.name().equals(name))
+                .findAny()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("there is no setting '" + name + "'. Use one of " + names()))
+                .values();
+        if (!values.include().test(String.valueOf(value))) {
+            throw new IllegalArgumentException(
+                    "the setting %s must be %s, not '%s'".formatted(name, values.words(), value));
         }
     }
 
@@ -80,32 +166,23 @@ public final class KnownSettings {
         }
     }
 
-    static Set<String> names() {
-        Set<String> names = new TreeSet<>(NUMBERS.keySet());
-        names.add(ON_CLASH);
-        names.addAll(TEXTS);
-        names.addAll(SWITCHES);
-        return names;
+    private static List<String> names() {
+        return ALL.stream().map(Setting::name).sorted().toList();
     }
 
-    private static Map<String, Range> withTenantLimits(Map<String, Range> others) {
-        Map<String, Range> all = new HashMap<>(others);
-        for (Limit limit : Limit.values()) {
-            all.put(limit.setting(), new Range(limit.least(), Long.MAX_VALUE));
-        }
-        return all;
+    private static Setting tenantLimit(Limit limit, String meaning) {
+        return new Setting(
+                limit.setting(), number(limit.least(), Long.MAX_VALUE), Long.toString(limit.standard()), meaning);
     }
 
-    private static boolean isWithin(String value, Range range) {
-        try {
-            long number = Long.parseLong(value);
-            return number >= range.least() && number <= range.most();
-        } catch (NumberFormatException e) {
-            return false;
-        }
-    }
-
-    private static Map.Entry<String, Range> number(String name, long least, long most) {
-        return Map.entry(name, new Range(least, most));
+    private static Values number(long least, long most) {
+        return new Values("a whole number from " + least + (most == Long.MAX_VALUE ? "" : " to " + most), value -> {
+            try {
+                long number = Long.parseLong(value);
+                return number >= least && number <= most;
+            } catch (NumberFormatException _) {
+                return false;
+            }
+        });
     }
 }

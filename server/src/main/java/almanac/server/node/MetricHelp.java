@@ -4,9 +4,10 @@ import static java.util.Map.entry;
 
 import java.util.Map;
 
-/** The help text of each of a node's own gauges and counters, by its name after {@code almanac_}. */
-final class MetricHelp {
-    private static final Map<String, String> TEXTS = Map.ofEntries(
+/** The help text of each of a node's own metrics, by its name after {@code almanac_}. */
+public final class MetricHelp {
+    public static final Map<String, String> TEXTS = Map.ofEntries(
+            entry("request_seconds", "HTTP requests, by route and status; for an edit, the time of its commit"),
             entry("ready", "1 if the node has caught up, its folders work, and it is not stopping"),
             entry("free_bytes", "Room on the disk of the node's folder"),
             entry("revision", "How far the node's mirror of the map has come"),
@@ -15,8 +16,8 @@ final class MetricHelp {
             entry("anonymous_bytes", "Resident memory outside mapped files and a ZGC heap"),
             entry("resident_bytes", "All resident memory"),
             entry("mapped_bytes", "Size of the table files that the node maps"),
-            entry("disk_written_bytes", "Written to disks since the start, by the kernel's count"),
-            entry("fetched_bytes", "Read of objects from the store or from other copies, as they travelled"),
+            entry("disk_written_bytes_total", "Written to disks since the start, by the kernel's count"),
+            entry("fetched_bytes_total", "Read of objects from the store or from other copies, as they travelled"),
             entry("identity_refusing", "1 if the node has met a wrong disk, cluster.json or release"),
             entry("background_failing", "Pieces of background work that keep failing now"),
             entry("background_failures", "Failed attempts at background work since the start; a few are normal"),
@@ -27,10 +28,10 @@ final class MetricHelp {
             entry("tls_seconds_left", "Until the first of the node's certificates, or its authority's, expires"),
             entry("serve_copies", "Tables of which the node has a copy"),
             entry("serve_lag_ms", "Since the least fresh copy was known to be current; past 5000 it is stale"),
-            entry("commit_compaction_debt_runs", "Runs that wait for a builder's merge, over this committer's tables"),
+            entry("commit_compaction_debt_runs", "Runs that wait for compaction, over this committer's tables"),
             entry("build_running_uploads", "Uploads that this builder is working on"),
-            entry("store_repair_backlog", "Objects of which this store node lacks a sound copy"),
-            entry("store_corrupt_objects_found", "Corrupt copies found since the start"),
+            entry("store_repair_backlog", "Objects of which this store node lacks a sound replica"),
+            entry("store_corrupt_objects_found", "Corrupt replicas found since the start"),
             entry("store_free_bytes", "Room for objects"),
             entry("store_bytes", "Size of the store's files on this node"),
             entry("store_objects", "Objects on this node"),

@@ -49,14 +49,14 @@ final class NodeOperations implements Operations {
         new JvmMemoryMetrics().bindTo(registry);
         new JvmGcMetrics().bindTo(registry);
         FunctionCounter.builder("almanac_disk_written_bytes", this, _ -> ProcessFigures.writtenBytes())
-                .description(MetricHelp.of("disk_written_bytes"))
+                .description(MetricHelp.of("disk_written_bytes_total"))
                 .register(registry);
         Gauge.builder("almanac_resident_bytes", ProcessFigures::residentBytes)
                 .description(MetricHelp.of("resident_bytes"))
                 .register(registry);
         if (copies != null) {
             FunctionCounter.builder("almanac_fetched_bytes", copies, CopyFolder::fetchedBytes)
-                    .description(MetricHelp.of("fetched_bytes"))
+                    .description(MetricHelp.of("fetched_bytes_total"))
                     .register(registry);
             Gauge.builder("almanac_mapped_bytes", copies::mappedBytes)
                     .description(MetricHelp.of("mapped_bytes"))
@@ -112,7 +112,7 @@ final class NodeOperations implements Operations {
 
     private Timer timer(Series series) {
         return Timer.builder("almanac.request")
-                .description("HTTP requests, by route and status; for an edit, the time of its commit")
+                .description(MetricHelp.of("request_seconds"))
                 .tags("route", series.route(), "status", Integer.toString(series.status()))
                 .serviceLevelObjectives(BUCKETS)
                 .register(registry);
