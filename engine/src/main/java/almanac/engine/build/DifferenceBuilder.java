@@ -42,7 +42,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
         LongFunction<Difference.Result> compare = spareBytes -> new Difference(
                         node, previous, repeats, upload.options().duplicates(), fresh, spareBytes)
                 .write(table.isCountSure(), objects, saved -> {
-                    if (!upload.options().dryRun()) {
+                    if (upload.plan().stages()) {
                         arrivals.staging.add(List.of(saved));
                     }
                 });

@@ -39,7 +39,7 @@ public final class HeadStart implements AutoCloseable {
         this.node = node;
         this.upload = upload;
         this.staging = staging;
-        this.mayBegin = !upload.options().dryRun() && upload.earlier() == Terms.Earlier.STAND;
+        this.mayBegin = upload.plan().commits() && upload.earlier() == Terms.Earlier.STAND;
     }
 
     /** Another chunk of the file has come. */
@@ -98,10 +98,7 @@ public final class HeadStart implements AutoCloseable {
     }
 
     private Rebased nothing() {
-        boolean reportMayStop = upload.options().replaces()
-                && !upload.isRestore()
-                && !upload.options().dryRun()
-                && node.settings().pastUploads() > 0;
+        boolean reportMayStop = upload.plan().replacesFile() && node.settings().pastUploads() > 0;
         return Rebased.nothing(upload.terms(node.clock().read()), reportMayStop);
     }
 }

@@ -4,6 +4,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.storage.FileRows;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
@@ -57,8 +58,8 @@ public final class Likeness {
         this.upload = upload;
         this.previous = previous;
         // A row that is only marked has no place in the file's order, which the choice among duplicates needs.
-        boolean mayMark = upload.options().duplicates() == Duplicates.REFUSE
-                && upload.options().replaces();
+        boolean mayMark =
+                upload.options().duplicates() == Duplicates.REFUSE && upload.plan() instanceof UploadPlan.Replace;
         this.stage = mayMark ? new Sampling() : new Over();
     }
 
@@ -93,7 +94,8 @@ public final class Likeness {
     }
 
     boolean hasSameColumns(Table table, Schema schema) {
-        return schema.equals(table.base().schema()) && upload.renames(table).isEmpty();
+        return schema.equals(table.base().schema())
+                && upload.columns().renames(table).isEmpty();
     }
 
     /** Whether the table's file has most rows of the frame at an offset, as they are. False if that can't be found out cheaply. */

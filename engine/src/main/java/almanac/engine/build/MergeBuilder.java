@@ -123,7 +123,7 @@ public final class MergeBuilder {
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);
         long partitionBytes = Workspace.PARTITION_COPIES * (rows.recordBytes() >> runBits)
-                + (upload.options().dryRun() ? node.sizes().runFileBytes() : 0);
+                + (upload.plan().commits() ? 0 : node.sizes().runFileBytes());
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
         Tasks.forEach(
                 node.scheduler(),
@@ -131,7 +131,7 @@ public final class MergeBuilder {
                 1 << AT_ONCE_BITS,
                 partition -> node.workspace().run(upload.table().tenant(), partitionBytes, () -> {
                     RunBuffer records = new RunBuffer();
-                    OldRows oldRecords = upload.options().dryRun() ? new OldRows(objects) : null;
+                    OldRows oldRecords = upload.plan().commits() ? null : new OldRows(objects);
                     for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
                         compare(slice, sorted.read(slice), records, oldRecords);
                     }
@@ -140,7 +140,7 @@ public final class MergeBuilder {
                         before.add(partition, oldRecords.records);
                     }
                 }));
-        if (upload.options().dryRun()) {
+        if (!upload.plan().commits()) {
             namedBefore.add(before.finish());
         }
         return run.finish();

@@ -8,6 +8,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.storage.Damage;
 import almanac.engine.tenant.Tenant;
 import almanac.format.cells.Schema;
@@ -34,9 +35,7 @@ final class Salvage {
         if (operation instanceof Operation.OpenUpload(Upload upload, SmallFile _)) {
             UploadOptions options = upload.options();
             return Boolean.TRUE.equals(options.overwriteEdits())
-                    && !upload.isRestore()
-                    && options.replaces()
-                    && !options.dryRun()
+                    && upload.plan().replacesFile()
                     && options.create()
                     && options.base() == null;
         }
@@ -90,8 +89,8 @@ final class Salvage {
     }
 
     private static boolean makesAnew(Upload upload) {
-        return !upload.isRestore()
-                && !upload.options().dryRun()
+        return !(upload.plan() instanceof UploadPlan.Restore)
+                && upload.plan().commits()
                 && upload.options().create();
     }
 

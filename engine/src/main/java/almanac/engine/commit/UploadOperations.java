@@ -15,6 +15,7 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Rebaser;
@@ -62,7 +63,7 @@ final class UploadOperations {
         if (asked.resumable()) {
             return draft.onceAlone(request, () -> {
                 Upload upload = asked.from(table.version(), placement.settings(), node.settings());
-                upload.checkOpening(table, history);
+                upload.checks().checkOpening(table, history);
                 return record(upload);
             });
         }
@@ -124,7 +125,7 @@ final class UploadOperations {
     private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
         Rebased rebased;
         try {
-            upload.checkOpening(table, history);
+            upload.checks().checkOpening(table, history);
             if (!file.suits(upload, table)
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
@@ -217,7 +218,7 @@ final class UploadOperations {
 
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
         upload.tokens().forEach(draft::authorize);
-        upload.check(table, replacement);
+        upload.checks().check(table, replacement);
         if (!soFar.unseen(table).isEmpty()) {
             draft.awaitRoom(Math.min(roundBytes(soFar), Rebaser.mostWrittenBytes(table, replacement)));
         }
@@ -230,21 +231,18 @@ final class UploadOperations {
     }
 
     private Outcome.Ended replaceBase(Upload upload, Replacement built, Rebased rebased, @Nullable String digest) {
-        Replacement replacement = !upload.isRestore() && repeatsPreviousFile(built) ? built.unchanged() : built;
+        boolean restores = upload.plan() instanceof UploadPlan.Restore;
+        Replacement replacement = !restores && repeatsPreviousFile(built) ? built.unchanged() : built;
         Base.Live content = rebased.contentOf(table, replacement);
         draft.replace(
-                upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
+                restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
                 upload.id(),
                 replacement.knownChanges(),
                 draft.nextBase(
-                        upload.isRestore()
-                                ? content
-                                : content.uploadedAt(node.scheduler().wallMillis())),
+                        restores ? content : content.uploadedAt(node.scheduler().wallMillis())),
                 rebased.editsOver(table, replacement));
-        if (upload.isRestore()
-                && table.base().content() instanceof Base.Dropped dropped
-                && dropped.settings().length > 0) {
+        if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
             placement.bringBack(dropped);
         } else {
             placement.giveHolders();

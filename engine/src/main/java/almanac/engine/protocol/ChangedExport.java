@@ -45,7 +45,8 @@ public record ChangedExport(
         Preview preview;
         try (History.Pinned base = new History(node).pin(upload.table(), upload.base())) {
             if (!base.table().schema().hasShapeOf(file.schema())) {
-                throw upload.mismatch(base.table().schema(), file.schema().columns());
+                throw upload.columns()
+                        .mismatch(base.table().schema(), file.schema().columns());
             }
             gathered = new Gathered(base.table().schema(), file.schema(), charge);
             preview = node.damage()
@@ -59,7 +60,7 @@ public record ChangedExport(
                 gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
                 preview,
                 file.skipped());
-        upload.checkRows(export.baseRows(), file.file());
+        upload.checks().checkRows(export.baseRows(), file.file());
         gathered.checkLimits(preview);
         // The edits keep all of the table's files, and this node may still have what the store has lost.
         node.damage().requireSound(upload.table(), node.table(upload.table()).files());
@@ -68,9 +69,9 @@ public record ChangedExport(
 
     /** Those of the table's next version. Throws the refusal, if there is one. */
     public Run entries(Node node, Upload upload, Table table, Lane lane) {
-        upload.check(table);
+        upload.checks().check(table);
         if (!table.schema().hasKeyOf(schema)) {
-            throw Upload.conflict(table, "The table has another key column by now. Export it again.");
+            throw UploadChecks.conflict(table, "The table has another key column by now. Export it again.");
         }
         try {
             return new HandEditing(node, upload.table(), table, upload.base(), edits).run(lane);
@@ -86,7 +87,7 @@ public record ChangedExport(
 
     /** The table is the one that it has made, or for a dry run the one that it was tried on. */
     public Outcome.Ended end(Upload upload, Table table, @Nullable String digest) {
-        boolean isDry = upload.options().dryRun();
+        boolean isDry = !upload.plan().commits();
         UploadResult result = new UploadResult(
                 upload.id(),
                 table.version(),

@@ -10,8 +10,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 public record Fold(TableName table, long generation) implements Call<Boolean> {
     /** Whether the mirror has an open upload to which a fold of the table gives way. */
     public static boolean isRaced(Catalog catalog, TableName table) {
-        return Upload.of(catalog, table)
-                .anyMatch(upload -> !upload.isRestore() && upload.options().replaces());
+        return Upload.of(catalog, table).anyMatch(upload -> upload.plan() instanceof UploadPlan.Replace);
     }
 
     @Override

@@ -14,9 +14,9 @@ import java.util.List;
 public record SmallFile(List<String> header, long seed, Replacement built, String digest) {
     /** Whether it is what the upload would build for this table. Throws the refusal, if there is one, of its columns. */
     public boolean suits(Upload upload, Table table) {
-        Schema schema = upload.schemaFor(table, header);
+        Schema schema = upload.columns().schemaFor(table, header);
         return seed == table.snapshot().seed()
                 && schema.equals(built.schema())
-                && upload.renames(table).equals(built.renames());
+                && upload.columns().renames(table).equals(built.renames());
     }
 }

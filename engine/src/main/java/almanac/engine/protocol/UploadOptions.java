@@ -66,21 +66,8 @@ public record UploadOptions(
                 null);
     }
 
-    public boolean merges() {
-        return ruleOptions().mode() == RuleOptions.Mode.MERGE;
-    }
-
-    public boolean asEdits() {
-        return ruleOptions().mode() == RuleOptions.Mode.EDITS;
-    }
-
-    /** Whether its rows are all of the table's next file. */
-    public boolean replaces() {
-        return ruleOptions().mode() == null;
-    }
-
     boolean refuses() {
-        return refuse != null ? refuse : base != null && !asEdits();
+        return refuse != null ? refuse : base != null && ruleOptions().mode() != RuleOptions.Mode.EDITS;
     }
 
     boolean overwrites(Placement settings) {

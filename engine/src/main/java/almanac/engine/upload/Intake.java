@@ -8,6 +8,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.format.cells.InertCells;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Table;
@@ -45,7 +46,7 @@ final class Intake implements AutoCloseable {
     /** An export that comes back as edits names the table's columns, though it may spell them with a spreadsheet's apostrophes. */
     List<String> header(Upload upload) {
         List<String> header = node.await(source()).headerFor(() -> tableColumns(upload));
-        if (!upload.options().asEdits()) {
+        if (!(upload.plan() instanceof UploadPlan.AsEdits)) {
             return header;
         }
         List<String> columns = tableColumns(upload);

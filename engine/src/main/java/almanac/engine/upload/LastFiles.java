@@ -18,6 +18,7 @@ import almanac.engine.protocol.Builders;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.task.Tasks;
 import almanac.format.snapshot.Table;
@@ -109,7 +110,7 @@ public final class LastFiles {
         String head = first.totals().head();
         long bytes = parts.stream().mapToLong(part -> part.totals().bytes()).sum();
         if (head == null
-                || !upload.options().replaces()
+                || !(upload.plan() instanceof UploadPlan.Replace)
                 || bytes < node.sizes().keyedBytes() / LEAST_SHARE
                 || parts.stream()
                         .anyMatch(part -> part.dialect() != first.dialect()
@@ -140,9 +141,9 @@ public final class LastFiles {
                 || !known.isOf(table)
                 || !known.digest().equals(digest)
                 || known.reading() != readingOf(fingerprint(upload.options().dialectOfFile(encoding)), upload)
-                || !upload.options().replaces()
-                || !upload.renames(table).isEmpty()
-                || !upload.schemaFor(table, table.schema().columns()).equals(table.schema())
+                || !(upload.plan() instanceof UploadPlan.Replace)
+                || !upload.columns().renames(table).isEmpty()
+                || !upload.columns().schemaFor(table, table.schema().columns()).equals(table.schema())
                 || (known.rows() == 0 && !upload.options().allowEmpty())
                 || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
             throw unknown();

@@ -283,7 +283,8 @@ public final class PartUploads {
         Part first = number == 1 ? null : node.catalog().get(Part.FAMILY, Part.name(upload.id(), 1));
         Schema known =
                 first == null || first.parsed() == null ? null : first.parsed().schema(node.scheduler(), node.files());
-        return upload.schemaFor(current, known != null && known.hasColumns(header) ? known.columns() : header);
+        return upload.columns()
+                .schemaFor(current, known != null && known.hasColumns(header) ? known.columns() : header);
     }
 
     /** Ends the upload as soon as it is known to be refused. */
@@ -291,7 +292,7 @@ public final class PartUploads {
         Upload upload = record.get();
         Table current = node.table(upload.table());
         try {
-            upload.check(current);
+            upload.checks().check(current);
             return current;
         } catch (AlmanacException e) {
             log.run(record, workflow -> workflow.fail(e.problem()));

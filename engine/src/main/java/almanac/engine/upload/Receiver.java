@@ -134,10 +134,7 @@ final class Receiver {
                 upload.resumable() ? 0 : sizes.keyedBytes(),
                 file -> {
                     boolean mayBeJoined = upload.resumable() && RowFileJoiner.isSmall(file, sizes);
-                    if (upload.options().replaces()
-                            && !upload.options().dryRun()
-                            && !likeness.isComparing()
-                            && !mayBeJoined) {
+                    if (upload.plan().replacesFile() && !likeness.isComparing() && !mayBeJoined) {
                         staging.offer(file, seed);
                     }
                 });

@@ -61,7 +61,7 @@ final class SavedParts {
                 .flatMap(part -> Stream.ofNullable(part.get().parsed()))
                 .flatMap(parsed -> Stream.concat(Stream.of(parsed.schemaFile()), parsed.received().files().stream()))
                 .toList());
-        Schema schema = upload.schemaFor(table, columnsOf(1));
+        Schema schema = upload.columns().schemaFor(table, columnsOf(1));
         long print = Cbor.fingerprint(schema);
         Received[] parts = new Received[named];
         Tasks.forEach(

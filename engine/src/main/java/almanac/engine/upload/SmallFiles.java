@@ -10,6 +10,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -39,12 +40,11 @@ final class SmallFiles {
 
     @Nullable
     SmallFile build(Upload draft, Body body, Encoding encoding) {
-        if (encoding.compression() != Encoding.Compression.NONE
-                || !draft.options().replaces()) {
+        if (encoding.compression() != Encoding.Compression.NONE || !(draft.plan() instanceof UploadPlan.Replace)) {
             return null;
         }
         CompletableFuture<Body> whole = body.unasked().orElse(null);
-        if (whole == null || draft.options().dryRun() || !node.scheduler().awaitDone(whole, ARRIVAL_MILLIS)) {
+        if (whole == null || !draft.plan().commits() || !node.scheduler().awaitDone(whole, ARRIVAL_MILLIS)) {
             return null;
         }
         try (Intake intake = new Intake(
@@ -64,7 +64,7 @@ final class SmallFiles {
         long roomBytes = Math.min(log.checkRoom(draft.table()), node.sizes().inlineBytes());
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
-        Schema schema = draft.schemaFor(table, header);
+        Schema schema = draft.columns().schemaFor(table, header);
         RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(null));
         List<RowFile.Frames> frames = new ArrayList<>();
         // A few bytes of Parquet or JSON Lines can hold any amount of rows.
@@ -84,7 +84,7 @@ final class SmallFiles {
         FileRef file = new FileBuilder(node, draft, table.snapshot().seed()).sort(List.of(rows));
         Replacement built = Replacement.of(
                         schema,
-                        draft.renames(table),
+                        draft.columns().renames(table),
                         FileLayer.keyed(new FileSet(List.of(file)), !totals.endsInsideLine()))
                 .skipping(RowParser.Totals.skippedIn(List.of(totals)));
         return file.length() > roomBytes

@@ -2,13 +2,8 @@ package almanac.engine.upload;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
-import almanac.engine.build.Compactor;
-import almanac.engine.build.DifferenceBuilder;
 import almanac.engine.build.DuplicateLines;
-import almanac.engine.build.FileBuilder;
 import almanac.engine.build.HeadStart;
-import almanac.engine.build.MergeBuilder;
-import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
@@ -31,27 +26,21 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Comparison;
-import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
-import almanac.format.bytes.Address;
-import almanac.format.cells.KeyHash;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
-import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Base;
-import almanac.format.snapshot.Commit;
-import almanac.format.snapshot.FileChanges;
-import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
@@ -66,9 +55,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, before the file is read.
  *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
  *       fetched by the copies, while edits flow on.
- *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead, and a file
- *       that is much like the previous one becomes a difference ({@link DifferenceBuilder}), as does a merge
- *       ({@link MergeBuilder}).
+ *   <li><b>Build</b> ({@link NextFile}): the copies index the row files. A small table is sorted instead, and a file
+ *       that is much like the previous one becomes a difference, as does a merge.
  *   <li><b>Rebase</b>: the table's edits are rebased, with a {@link HeadStart} if they are many, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
@@ -89,10 +77,10 @@ final class UploadWorkflow {
     private final Arrivals arrivals;
     private final Staging staging;
     private final Upload upload;
+    private final NextFile next;
     private final PointerStore.Condition guard;
     private @Nullable String digest;
     private Outcome.@Nullable BytesRead bytesRead;
-    private @Nullable MergeBuilder merge;
     private LastFiles.@Nullable Known known;
 
     private int files;
@@ -107,6 +95,7 @@ final class UploadWorkflow {
                 .labelled(new Label(upload.table(), record.generation()));
         this.arrivals = arrivals;
         this.staging = arrivals.staging;
+        this.next = new NextFile(node, workshop, upload, arrivals, objects, this::checkedTable);
     }
 
     Upload upload() {
@@ -133,7 +122,7 @@ final class UploadWorkflow {
             throw Upload.overtaken();
         }
         Table table = node.table(upload.table());
-        upload.check(table);
+        upload.checks().check(table);
         return table;
     }
 
@@ -142,7 +131,7 @@ final class UploadWorkflow {
     }
 
     RowFileWriter writer() {
-        return new Receiver(node, workshop, upload, objects, arrivals).writer();
+        return next.writer();
     }
 
     /** The parts are in order. */
@@ -155,16 +144,8 @@ final class UploadWorkflow {
                 parts.stream().flatMap(part -> part.files().stream()).toList();
         RowSet fresh = new RowSet(upload.resumable() ? new RowFileJoiner(node, this::writer).join(arrived) : arrived);
         files = Math.max(1, fresh.files().size());
-        boolean endsWithLineBreak =
-                parts.stream().noneMatch(part -> part.totals().endsInsideLine());
         try {
-            Replacement built = upload.options().merges()
-                    ? merged(upload.stored(schema), fresh, endsWithLineBreak)
-                    : replaced(
-                            schema,
-                            fresh,
-                            Repeats.of(node, parts, checkedTable().base().file().rowSet()),
-                            endsWithLineBreak);
+            Replacement built = next.of(schema, parts, fresh);
             filesDone = files;
             return built.skipping(skipped);
         } catch (AlmanacException e) {
@@ -181,121 +162,26 @@ final class UploadWorkflow {
                 .skipping(known.skipped());
     }
 
-    private Replacement replaced(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak) {
-        DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, checkedTable());
-        Replacement built = upload.options().asEdits()
-                ? null
-                : differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
-        if (built != null) {
-            return built;
-        }
-        RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
-        return Replacement.of(schema, upload.renames(checkedTable()), whole(all, endsWithLineBreak));
-    }
-
-    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole. */
-    private Replacement merged(Schema schema, RowSet rows, boolean endsWithLineBreak) {
-        Table table = checkedTable();
-        FileLayer previous = table.base().file();
-        MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema);
-        merge = builder;
-        Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects));
-        FileChanges changes = merged.changes();
-        Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();
-        // The next whole file is judged by how the last whole one ended.
-        boolean endsLines = previous.rowsAsSent() == 0 ? endsWithLineBreak : previous.endsWithLineBreak();
-        Replacement built = Replacement.ofDifference(
-                        schema, run, changes, previous.rows() + changes.added() - changes.removed(), endsLines)
-                .from(merged, builder.erasedRowsLeft());
-        boolean fitsQuota = workshop.quotaAllows(upload.table(), previous, run);
-        if (upload.options().dryRun()) {
-            if (!fitsQuota) {
-                checkRoom(likelyWholeBytes(built.fileOver(table)));
-            }
-            return built;
-        }
-        if (fitsQuota && run.bytes() <= workshop.roomOver(previous)) {
-            return built;
-        }
-        upload.check(checkedTable(), built);
-        RowSet all = node.damage()
-                .explaining(upload.table(), () -> builder.allRows(built.fileOver(checkedTable()), writer()));
-        return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged, builder.erasedRowsLeft());
-    }
-
-    /** A guess, by its rows, at what a file with differences would take if it were stored whole. */
-    private static long likelyWholeBytes(FileLayer file) {
-        long storedRows = file.keyed().rows()
-                + file.rowSet().rows()
-                + file.differences().stream()
-                        .mapToLong(run -> run.inserts().rows())
-                        .sum();
-        return (long) ((double) file.bytes() * file.rows() / Math.max(1, storedRows));
-    }
-
-    private FileLayer whole(RowSet rows, boolean endsWithLineBreak) {
-        long seed = checkedTable().snapshot().seed();
-        FileBuilder builder = new FileBuilder(node, upload, seed);
-        if (builder.isSmall(rows)) {
-            FileLayer file = builder.keyed(rows, endsWithLineBreak, workshop, objects);
-            checkRoom(file.bytes());
-            return file;
-        }
-        checkRoom(rows.bytes());
-        RowSet saved = FileBuilder.saved(rows, objects);
-        index(saved, seed, true);
-        return builder.indexed(saved, endsWithLineBreak, objects);
-    }
-
-    /** The file of a dry run, or one that is saved as edits, goes to no copy. This node opens it itself when it needs it. */
-    private void index(RowSet set, long seed, boolean areFilesNew) {
-        if (!upload.options().dryRun() && !upload.options().asEdits()) {
-            staging.index(set, seed, areFilesNew);
-        }
-    }
-
-    /** Takes on another version's rows. Its data files are shared; what lies in packs and runs is copied. */
+    /** In place of a file, another version's rows. */
     Replacement borrow(Table source, List<Rename> renames) {
-        FileLayer own = source.base().file();
-        FileLayer file = own.withDifferences(List.of())
-                .map(data -> data.address() instanceof Address.Packed
-                        ? data.at(new Address.Inline(node.await(node.files().readOnce(data, ObjectStore.Lane.BULK))))
-                        : data)
-                .withDifferences(copy(FileLayer.layersOf(own.differences()), source.hash()));
-        if (!file.rowSet().isEmpty()) {
-            index(
-                    file.rowSet(),
-                    source.snapshot().seed(),
-                    !file.rowSet().equals(checkedTable().base().file().rowSet()));
-        }
-        List<Run> carried = copy(Run.layers(source.snapshot().edits()), source.hash());
-        carried.forEach(run -> staging.add(run.files()));
-        return new Replacement(
-                source.schema(),
-                renames,
-                file,
-                null,
-                carried,
-                copy(Run.layers(source.base().notes()), source.hash()),
-                source.base().presumed(),
-                null,
-                null);
-    }
-
-    private List<Run> copy(List<Layer> layers, KeyHash hash) {
-        Run merged = Compactor.merge(node, layers, hash, () -> objects, Compactor.Sieve.ALL);
-        return merged.isEmpty() ? List.of() : List.of(merged);
+        return next.borrow(source, renames);
     }
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
-        if (upload.options().asEdits()) {
-            try (Charge charge = workshop.budget().open(upload.table().tenant())) {
-                return commitAsEdits(replacement, charge);
+        return switch (upload.plan()) {
+            case UploadPlan.Replace _, UploadPlan.Merge _, UploadPlan.Restore _ -> rebaseAndEnd(replacement, pins);
+            case UploadPlan.AsEdits _ -> {
+                try (Charge charge = workshop.budget().open(upload.table().tenant())) {
+                    yield commitAsEdits(replacement, charge);
+                }
             }
-        }
+        };
+    }
+
+    private Outcome rebaseAndEnd(Replacement replacement, List<PointerStore.Condition> pins) {
         Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
-        upload.check(checkedTable(), replacement);
-        if (!upload.options().dryRun()) {
+        upload.checks().check(checkedTable(), replacement);
+        if (upload.plan().commits()) {
             // The copies do the larger rounds, and need the file for that.
             replacement
                     .file()
@@ -305,27 +191,35 @@ final class UploadWorkflow {
         }
         Rebased rebased = arrivals.headStart.before(rebaser, replacement);
         Table table = checkedTable();
-        upload.check(table, replacement);
+        upload.checks().check(table, replacement);
         rebased = rebaser.advance(table, rebased);
         checkKept(table, replacement, rebased);
-        if (upload.options().dryRun()) {
-            Table before = merge == null ? table : merge.narrowed(table);
-            List<Run> edits = rebased.editsOver(table, replacement);
-            Preview preview = node.damage()
-                    .explaining(
-                            upload.table(),
-                            () -> Comparison.of(node, workshop.local(), before, replacement, edits, null));
-            UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
-            return close(result.end(Upload.State.ABORTED, rebased, digest));
-        }
+        return upload.plan().commits()
+                ? commit(replacement, rebaser, rebased, pins)
+                : report(table, replacement, rebased);
+    }
+
+    /** Ends a dry run. */
+    private Outcome report(Table table, Replacement replacement, Rebased rebased) {
+        Table before = next.toCompare(table);
+        List<Run> edits = rebased.editsOver(table, replacement);
+        Preview preview = node.damage()
+                .explaining(
+                        upload.table(), () -> Comparison.of(node, workshop.local(), before, replacement, edits, null));
+        UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
+        return close(result.end(Upload.State.ABORTED, rebased, digest));
+    }
+
+    private Outcome commit(Replacement replacement, Rebaser rebaser, Rebased soFar, List<PointerStore.Condition> pins) {
+        Rebased rebased = soFar;
         List<PointerStore.Condition> guards =
                 Stream.concat(Stream.of(guard), pins.stream()).toList();
         for (long lastMillis = Long.MAX_VALUE; ; ) {
             rebased.edits().forEach(run -> staging.add(run.files()));
             staging.await();
             long startMillis = node.nowMillis();
-            table = checkedTable();
-            upload.check(table, replacement);
+            Table table = checkedTable();
+            upload.checks().check(table, replacement);
             rebased = rebaser.advance(table, rebased);
             long tookMillis = node.nowMillis() - startMillis;
             // Once the rounds no longer get shorter, another would leave the committer no less.
@@ -348,7 +242,7 @@ final class UploadWorkflow {
 
     private Outcome commitAsEdits(Replacement file, Charge charge) {
         ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file, charge);
-        if (!upload.options().dryRun()) {
+        if (upload.plan().commits()) {
             return workshop.writes()
                     .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
         }
@@ -390,19 +284,13 @@ final class UploadWorkflow {
         }
     }
 
-    private void checkRoom(long bytes) {
-        if (bytes > workshop.quotas().roomFor(upload.table())) {
-            throw workshop.quotas().noRoom(upload.table());
-        }
-    }
-
     private void checkSize(List<Received> parts) {
         long rows = parts.stream().mapToLong(Received::rows).sum();
         Limits.checkUpload(
                 rows, parts.stream().mapToLong(part -> part.totals().bytes()).sum());
         if (rows == 0 && !upload.options().allowEmpty()) {
             throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To "
-                    + (upload.options().merges() ? "merge it all the same" : "empty the table")
+                    + (upload.plan() instanceof UploadPlan.Merge ? "merge it all the same" : "empty the table")
                     + ", add allow_empty=true.");
         }
     }

@@ -26,6 +26,7 @@ import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Rename;
@@ -116,7 +117,7 @@ public final class Uploads {
                 throw LastFiles.unknown();
             }
             workflow.setDigest(digest);
-            workflow.upload().checkOpening(node.table(table), history);
+            workflow.upload().checks().checkOpening(node.table(table), history);
             log.checkRoom(table);
             return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());
         });
@@ -136,7 +137,7 @@ public final class Uploads {
     /** If not, its file is to get that refusal, and a lack of room must not keep the file away. */
     private boolean mayOpen(Upload upload) {
         try {
-            upload.checkOpening(node.table(upload.table()), history);
+            upload.checks().checkOpening(node.table(upload.table()), history);
             return true;
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
@@ -236,7 +237,7 @@ public final class Uploads {
         Upload draft = log.draft(table, Upload.Kind.RESTORE, request, restore.options());
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
-            workflow.upload().checkOpening(current, history);
+            workflow.upload().checks().checkOpening(current, history);
             if (restore.undo() != 0 && restore.version() == 0) {
                 // The upload made the table, so only the edits since are left.
                 return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
@@ -258,14 +259,14 @@ public final class Uploads {
 
     private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();
-        upload.checkOpening(node.table(upload.table()), history);
+        upload.checks().checkOpening(node.table(upload.table()), history);
         log.checkRoom(upload.table());
         List<String> header = intake.header(upload);
         Table table = workflow.checkedTable();
-        Schema schema = upload.schemaFor(table, header);
+        Schema schema = upload.columns().schemaFor(table, header);
         Received file = workflow.receive(intake, schema);
         workflow.setDigest(file.totals().digest());
-        if (upload.options().asEdits()) {
+        if (upload.plan() instanceof UploadPlan.AsEdits) {
             releaseBody.run();
         }
         Replacement built = workflow.build(schema, List.of(file));

@@ -65,7 +65,9 @@ final class Ask {
     }
 
     boolean makesVersion(UploadResult result) {
-        return !isDryRun() && !(options().asEdits() && result.changes().equals(FileChanges.NONE));
+        return !isDryRun()
+                && !(options().ruleOptions().mode() == RuleOptions.Mode.EDITS
+                        && result.changes().equals(FileChanges.NONE));
     }
 
     /** Those of an upload or a restore. */
@@ -81,7 +83,8 @@ final class Ask {
 
     /** The keys whose edits it meets. */
     Predicate<String> named() {
-        return intent instanceof Intent.Replace(UploadOptions options, String key, List<Csv> parts) && options.merges()
+        return intent instanceof Intent.Replace(UploadOptions options, String key, List<Csv> parts)
+                        && options.ruleOptions().mode() == RuleOptions.Mode.MERGE
                 ? parts.stream()
                         .flatMap(part -> part.rows().stream())
                         .map(row -> row.get(key))

@@ -17,6 +17,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
+import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.format.bytes.Address;
@@ -352,7 +353,7 @@ final class Auditor {
                 case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
                 case Intent.Drop _ -> now.exists() ? now.drop() : null;
                 case Intent.Replace replace
-                when replace.options().asEdits() -> {
+                when replace.options().ruleOptions().mode() == RuleOptions.Mode.EDITS -> {
                     meetAsEdits(ask);
                     steps = ledger.handEdited(ask, now).steps;
                     yield now.edit(snapshot.version(), steps);

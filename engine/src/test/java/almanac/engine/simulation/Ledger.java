@@ -5,6 +5,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Commit;
@@ -165,7 +166,7 @@ final class Ledger {
             verdict.must().add(ErrorCode.INVALID_BASE);
             return verdict;
         }
-        if (options.asEdits()) {
+        if (options.ruleOptions().mode() == RuleOptions.Mode.EDITS) {
             return judgeAsEdits(ask, opening, table, verdict);
         }
         boolean refuses = options.refuse() == null ? options.base() != null : options.refuse();
@@ -185,7 +186,7 @@ final class Ledger {
             verdict.must().add(e.code());
         }
         judgeColumns(ask, base, table, verdict);
-        if (ask.options().merges() && table.exists() && !at(base).exists()) {
+        if (ask.options().ruleOptions().mode() == RuleOptions.Mode.MERGE && table.exists() && !at(base).exists()) {
             // The table may have got its columns in another order meanwhile.
             verdict.may().add(ErrorCode.CONFLICT);
         }
@@ -296,7 +297,7 @@ final class Ledger {
             if (!key.equals(table.key())) {
                 verdict.must().add(ErrorCode.CONFLICT);
             }
-            if ((!options.allowSchemaChange() || options.merges())
+            if ((!options.allowSchemaChange() || options.ruleOptions().mode() == RuleOptions.Mode.MERGE)
                     && !(key.equals(table.key()) && header.equals(table.columns()))) {
                 verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
             }
@@ -311,7 +312,7 @@ final class Ledger {
     private Model incoming(Ask ask, Model table) {
         if (ask.intent instanceof Intent.Replace replace) {
             Model read = Csv.read(replace.parts(), replace.key(), replace.options());
-            return replace.options().merges() ? Csv.merged(read, table) : read;
+            return replace.options().ruleOptions().mode() == RuleOptions.Mode.MERGE ? Csv.merged(read, table) : read;
         }
         Intent.Restore restore = (Intent.Restore) ask.intent;
         if (table.version() > 0 && restore.version() > table.version()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class Replies {
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
         assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
-        if (ask.options().asEdits()) {
+        if (ask.options().ruleOptions().mode() == RuleOptions.Mode.EDITS) {
             assertThat(result.changes())
                     .as("the changes of %s", ask)
                     .isEqualTo(ledger.handEdited(ask, ledger.at(result.version())).changes);
