@@ -3,6 +3,7 @@ package almanac.format.snapshot;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Tagged;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
     public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
-    private static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+
+    /** Of its {@link Tagged} fields, which include those of its content. */
+    private static final int LAST_TAG = 0;
 
     /**
      * An earlier base: its first version, the uploads that own its objects, and the revision that ended it. The files that a
@@ -211,6 +215,7 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
 
     public FileRef encode() {
         Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
+        new Tagged().encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
             case Live live -> {
@@ -221,23 +226,28 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
                 out.number(live.uploadedMillis());
             }
         }
-        out.list(past, Past::encode);
-        return FileRef.seal(out.number(oldestVersion));
+        out.list(past, Past::encode).number(oldestVersion);
+        return FileRef.seal(out);
     }
 
     public static Base decode(byte[] file) {
         if (file[0] == 1) {
             return decodeFormat1(new Decoder(file, 1));
         }
-        int format = file[0] == 2 ? 2 : FORMAT_VERSION;
+        int format = file[0] == 2 || file[0] == 3 ? file[0] : FORMAT_VERSION;
         Decoder in = new Decoder(file).expectFormat(format, "a base");
+        long version = in.number();
+        long replacedAt = in.number();
+        if (format > 3) {
+            Tagged.decode(in, LAST_TAG, "a base");
+        }
         return new Base(
-                in.number(),
-                in.number(),
+                version,
+                replacedAt,
                 in.flag()
                         ? new Live(
                                 Schema.decode(in),
-                                format == 2 ? FileLayer.decodeFormat2(in) : FileLayer.decode(in),
+                                FileLayer.decode(in, format),
                                 in.list(Run::decode),
                                 Presumptions.decode(in),
                                 in.list(from -> new Rename(from.text(), from.text())),

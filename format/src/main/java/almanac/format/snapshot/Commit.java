@@ -2,6 +2,7 @@ package almanac.format.snapshot;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Tagged;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
@@ -30,6 +31,9 @@ public record Commit(
         Run change) {
     public static final Run NO_CHANGE = new Run(FileSet.EMPTY, FileSet.EMPTY, 0);
 
+    /** Of its {@link Tagged} fields. */
+    private static final int LAST_TAG = 0;
+
     public enum Kind {
         CREATE,
         EDIT,
@@ -48,6 +52,7 @@ public record Commit(
     }
 
     void encode(Encoder out) {
+        new Tagged().encode(out);
         out.number(kind.ordinal()).number(revision).number(wallMillis);
         out.list(tokens, (token, to) -> to.text(token)).number(upload).number(rows);
         out.flag(fileChanges != null);
@@ -58,6 +63,9 @@ public record Commit(
     }
 
     static Commit decode(Decoder in, int snapshotFormat) {
+        if (snapshotFormat > 3) {
+            Tagged.decode(in, LAST_TAG, "a commit");
+        }
         return new Commit(
                 Kind.values()[in.count()],
                 in.number(),

@@ -3,6 +3,7 @@ package almanac.format.snapshot;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Tagged;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 public record FileLayer(
         FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak, long erasedRows) {
     public static final FileLayer EMPTY = keyed(FileSet.EMPTY, false);
+
+    /** Of its {@link Tagged} fields. */
+    private static final int LAST_TAG = 0;
 
     /** One that no purge has changed. */
     public FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak) {
@@ -115,14 +119,24 @@ public record FileLayer(
         keyed.encode(out);
         rowSet.encode(out);
         out.list(differences, Run::encode).number(rows).flag(endsWithLineBreak).number(erasedRows);
+        new Tagged().encode(out);
     }
 
     public static FileLayer decode(Decoder in) {
-        return decodeFormat2(in).withErasedRows(in.number());
+        return decode(in, Base.FORMAT_VERSION);
     }
 
-    /** As a base of version 2 has it. */
-    static FileLayer decodeFormat2(Decoder in) {
-        return new FileLayer(FileSet.decode(in), RowSet.decode(in), in.list(Run::decode), in.number(), in.flag());
+    static FileLayer decode(Decoder in, int baseFormat) {
+        FileLayer file = new FileLayer(
+                FileSet.decode(in),
+                RowSet.decode(in),
+                in.list(Run::decode),
+                in.number(),
+                in.flag(),
+                baseFormat > 2 ? in.number() : 0);
+        if (baseFormat > 3) {
+            Tagged.decode(in, LAST_TAG, "a table's file");
+        }
+        return file;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Tagged;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import java.util.ArrayList;
@@ -31,7 +32,11 @@ public record Snapshot(
         Commit commit,
         List<Link> links,
         HistoryBytes historyBytes) {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+
+    /** Of its {@link Tagged} fields. */
+    private static final int LAST_TAG = 0;
+
     private static final int LINK_STRIDE_BITS = 5;
     private static final int TOP_LINK_LEVEL = 4;
 
@@ -178,6 +183,7 @@ public record Snapshot(
 
     public FileRef encode() {
         Encoder out = new Encoder(512).number(FORMAT_VERSION).number(version).number(seed);
+        new Tagged().encode(out);
         base.encode(out);
         out.list(edits, Run::encode)
                 .list(outcomes, Run::encode)
@@ -193,10 +199,13 @@ public record Snapshot(
     }
 
     public static Snapshot decode(byte[] file) {
-        int format = file[0] == 1 || file[0] == 2 ? file[0] : FORMAT_VERSION;
+        int format = Math.clamp(file[0], 1, FORMAT_VERSION);
         Decoder in = new Decoder(file).expectFormat(format, "a snapshot");
         long version = in.number();
         long seed = in.number();
+        if (format > 3) {
+            Tagged.decode(in, LAST_TAG, "a snapshot");
+        }
         FileRef base = FileRef.decode(in);
         List<Run> edits = in.list(Run::decode);
         List<Run> outcomes = in.list(Run::decode);
@@ -208,7 +217,7 @@ public record Snapshot(
                 edits,
                 outcomes,
                 purgedThrough,
-                format == FORMAT_VERSION ? in.number() : purgedThrough,
+                format > 2 ? in.number() : purgedThrough,
                 Commit.decode(in, format),
                 in.list(from -> new Link(from.number(), FileRef.decode(from), from.number())),
                 format == 1 ? HistoryBytes.NONE : HistoryBytes.decode(in));

@@ -1,0 +1,26 @@
+package almanac.format.codec;
+
+import java.util.Arrays;
+
+/**
+ * Consecutive rows as a parser leaves them: where each field lies in the text. Field 0 is the key's stored form, and the
+ * others are the row's cells. A parser undoes quotes in place, and puts whatever else it must rewrite after the text.
+ *
+ * @param text has {@link #SLACK_BYTES} of any content after the end of every field
+ * @param bounds the start and the end of each field, row by row
+ */
+public record Chunk(byte[] text, int[] bounds, int fields, int rows) {
+    public static final int SLACK_BYTES = 80;
+
+    public int start(int row, int field) {
+        return bounds[2 * (row * fields + field)];
+    }
+
+    public int end(int row, int field) {
+        return bounds[2 * (row * fields + field) + 1];
+    }
+
+    public byte[] field(int row, int field) {
+        return Arrays.copyOfRange(text, start(row, field), end(row, field));
+    }
+}
