@@ -249,6 +249,8 @@ class ErasedBytesTest {
             awaitDone(scene);
 
             assertThat(scene.cluster.objects.names("")).doesNotContain(run).contains(label);
+            // A round that is paused before its end would take the place of the first hour's.
+            scene.outside.sleep(2000);
             scene.passHours(26);
             scene.cluster.within(MINUTES, "the label is swept", () -> !scene.cluster.objects.isSaved(label));
         });
