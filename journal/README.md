@@ -17,6 +17,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Deleting objects safely](cleaning.md)
 - [Memory that rose through the soak](memory.md)
 - [Own workflows, beside Temporal](own-workflows.md)
+- [Layers, and the seams for the work after 0.2.0](layers.md)
 - [A key is honoured before anything else](late-retries.md)
 
 ## Uploads
