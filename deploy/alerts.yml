@@ -1,4 +1,4 @@
-# Example Prometheus alerts. They expect the job "almanac" from docs/operations.md, with every node as a target.
+# Example Prometheus alerts. They expect the job "almanac" from docs/run/monitoring.md, with every node as a target.
 groups:
   - name: almanac
     rules:

@@ -104,3 +104,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The benchmark's generator and model](benchmarks.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)
 - [Making CI use a large machine](ci-time.md)
+
+## Past runs, and the manual
+
+- [On one machine](runs-on-one-machine.md), [on many](runs-on-many-machines.md) and [under faults](runs-under-faults.md), up to 0.2.0
+- [A short manual, and a generated reference](manual.md)

@@ -4,7 +4,7 @@
 gave 23 and 26 wrong answers before a poll of file times noticed, and damage that left the time alone was served until a
 scrubber came round. Ranged gets trusted the store.
 
-**Chosen.** A 32-bit check beside each index offset and each filter word, as [the format](../docs/format.md#checks) describes.
+**Chosen.** A 32-bit check beside each index offset and each filter word, as [the format](../format/README.md#checks) describes.
 A lookup copies its bucket, checks the copy and searches that.
 
 ## Measured

@@ -97,7 +97,7 @@ the 128 that 8 s allow. The profile of a copy is flat: no method has more than 7
 
 ## Against the release
 
-Five runs of 43c54355 in turn with fdb2d03, at 100,000 tables: 11.06 s at the median against 16.42. [The docs](../docs/performance.md#the-main-job) have each run. The one outside
+Five runs of 43c54355 in turn with fdb2d03, at 100,000 tables: 11.06 s at the median against 16.42. [The docs](runs-on-one-machine.md#the-main-job) have each run. The one outside
 the guards was not traced. The other cases there ran on 57f1b564, and the formats and the paced upload on 79544659.
 
 A nightly file then proved slower than a full one: 13.2 s, with the builder's five threads all busy at 287 ns a row and the copies idle. Comparing now has twelve. That took 9.0 s on another machine.

@@ -72,7 +72,7 @@ runs at a load average under 100 didn't show it.
 ## The second pass
 
 The promises were listed again from the docs, before the checker's source was opened, and the server's source was not opened at
-all. The list is in [promises.md](../docs/promises.md#each-promise-and-its-test). These excuses had no ground in the docs, and went:
+all. The list is in [promises.md](../checker/README.md#each-promise-and-its-test). These excuses had no ground in the docs, and went:
 
 | It accepted | Now |
 |---|---|

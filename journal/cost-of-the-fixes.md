@@ -1,7 +1,7 @@
 # What the fixes cost the main job
 
 A model ran `bin/almanac bench replace --copies-dir /dev/shm --sample 20k` on 473963f and a9c1a09 in turn, three times each, on an idle machine with 32 cores. No answer was wrong.
-It did so again for three later commits. [docs/performance.md](../docs/performance.md#the-main-job) has the last runs.
+It did so again for three later commits. [docs/performance.md](runs-on-one-machine.md#the-main-job) has the last runs.
 
 | Commit | Live, s | 473963f beside it | Outside the guards |
 |---|---|---|---|

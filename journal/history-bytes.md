@@ -57,4 +57,4 @@ Carrying packs in the swap would spare the puts too. It would put all rows into 
 | Release 0.1.0 | 49 to 77 | 190 to 341 | 6 to 8 |
 | Now | 35 to 49 | 0, and 9 in one window | 15 to 20 |
 
-The release was short of CPU there, which held its puts down. The full load was not run on a bucket, so [the bill](../docs/store.md#the-request-bill) is calculated.
+The release was short of CPU there, which held its puts down. The full load was not run on a bucket, so [the bill](../server/README.md#the-request-bill) is calculated.

@@ -11,7 +11,7 @@ Each was reproduced before its fix.
 | Bug | How it showed | Fix | Test |
 |---|---|---|---|
 | **The client could send half a file as a whole one.** `BodyPublishers.ofInputStream` reads ahead outside its error handling. If that read throws an `IOException` while more is being asked for, the body ends normally. `Csv.of(opener)` used it, and so did the command line's upload in one request | A bare JDK server got a complete body in 1 of 200 tries, while the client reported a failure | The failure is unchecked, and every later read repeats it. `Csv` no longer takes a caller's publisher | `streamThatFailedNeverEndsHoweverOftenItIsAskedForMore` |
-| **One connection could end a serving node.** Lookups that wait for a version are all answered when it comes, and only their keys were counted | 200 pipelined lookups, each of a 1 MB row 20 times, exhausted a heap of 1 GB | [Large answers are paced](../docs/quotas.md#shared-queues) for each tenant, and a connection holds at most 256 MiB unread | `largeLookupsThatWaitedCannotAllBeAnsweredAtOnceButSmallOnesCan`. The connection's bound was tried once on a cluster, and has no test |
+| **One connection could end a serving node.** Lookups that wait for a version are all answered when it comes, and only their keys were counted | 200 pipelined lookups, each of a 1 MB row 20 times, exhausted a heap of 1 GB | Large answers are paced for each tenant, and a connection holds at most 256 MiB unread | `largeLookupsThatWaitedCannotAllBeAnsweredAtOnceButSmallOnesCan`. The connection's bound was tried once on a cluster, and has no test |
 | **An export from a node that froze hung for ever.** No timeout of `java.net.http` covers a body | The test timed out | A waiting read probes the node, as a lengthy call does | `exportFromANodeThatFreezesMidwayFails` |
 | **An export over HTTP/1.0 was unsound.** Through a relay it came in chunks, which that protocol lacks. From a builder, by Vert.x's source, it ends when the connection does, so half looks whole | The chunked reply | 400, naming the cure | `exportIsRefusedOverAProtocolInWhichHalfOfItLooksWhole` |
 

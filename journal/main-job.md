@@ -110,7 +110,7 @@ been [replaced](small-uploads.md).
 ## The last comparison
 
 Commit 2b43ac7 held every guard in all four of its runs, in 15.9 to 18.0 s; the baseline missed four guards in each, in 16.8 to
-30.8 s. [The docs](../docs/performance.md#the-main-job) have the three timed runs. A whole run takes 57 s longer than the
+30.8 s. [The docs](runs-on-one-machine.md#the-main-job) have the three timed runs. A whole run takes 57 s longer than the
 baseline's, outside the timed part. The likely cause is the storm's limit of 16 writes at once: making 100,000 tables took 83 s in
 one soak, against 52 s in an earlier one.
 

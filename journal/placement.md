@@ -1,6 +1,6 @@
 # Where copies go
 
-The choice is reasoned. [Scale](../docs/scale.md#changes-under-load) has what it did on a running cluster.
+The choice is reasoned. [Scale](runs-on-many-machines.md#changes-under-load) has what it did on a running cluster.
 
 | Option | |
 |---|---|

@@ -42,10 +42,10 @@ What went wrong on the way:
 
 ## A stop that hands over
 
-[The steps](../docs/operations.md#a-planned-stop) are all optimisations: a kill at any point is just a crash. The node closes its
+[The steps](../server/README.md#a-planned-stop) are all optimisations: a kill at any point is just a crash. The node closes its
 own connections, because a large process that exits leaves them open and silent while the kernel frees its memory (reasoned).
 
-On separate machines, under 4,000 edits/s and 600,000 keys/s, no lookup failed in any step. [Scale](../docs/scale.md#changes-under-load)
+On separate machines, under 4,000 edits/s and 600,000 keys/s, no lookup failed in any step. [Scale](runs-on-many-machines.md#changes-under-load)
 has the table. The longest wait of an edit was 0.26 s when a committer stopped, and 0.45 s when the leader handed over.
 
 **The return costs more than the stop.** A committer that came back held edits for up to 2.2 s, in code that was not yet compiled.

@@ -1,6 +1,6 @@
 # Scaling out
 
-The bottlenecks in the order met, on 30 to 60 virtual machines. [The figures](../docs/scale.md) have the machines and commands.
+The bottlenecks in the order met, on 30 to 60 virtual machines. [The figures](runs-on-many-machines.md) have the machines and commands.
 
 ## 1. Every copy fetched from the store
 

@@ -1,7 +1,7 @@
 # A serving node follows only its own tables
 
 **Problem.** Every node mirrored every swap and every table's records, about 700 bytes a table. With 60 serving nodes edits were visible 60% later than with 5.
-[The figures](../docs/scale.md#a-hundred-serving-nodes-and-a-million-tables) have the machines.
+[The figures](runs-on-many-machines.md#a-hundred-serving-nodes-and-a-million-tables) have the machines.
 
 ## The feed
 

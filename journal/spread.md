@@ -5,7 +5,7 @@ edits missed their guards while it was staged, and by far more for 20 s after th
 
 Figures are from virtual machines with 4 cores on shared hosts, whose links are tunnels. Those links differed by a factor of
 seven between machines, and by four between sittings, so only figures from one sitting can be set side by side.
-[The docs](../docs/scale.md) have the final runs.
+[The docs](runs-on-many-machines.md) have the final runs.
 
 ## 1. Deleting stalls the network, not the processor
 

@@ -1,7 +1,7 @@
 # A node that reaches no other answers a revoked token
 
 Names: guards-known31
-State: open
+State: not a bug, but [a documented limit](../../docs/run/security.md#tokens)
 
 ## Who found it
 

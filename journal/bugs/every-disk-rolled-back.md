@@ -1,7 +1,7 @@
 # The old history goes on if every disk is rolled back
 
 Names: upkeep-known11
-State: open
+State: not a bug, but [a documented limit](../../docs/run/backup.md#disk-snapshots-are-not-backups)
 
 ## Who found it
 
@@ -15,7 +15,7 @@ With every disk that saw later writes rolled back or emptied, the cluster starte
 
 Nothing is left that knows of the later writes.
 
-## Why it is open
+## Why it stays
 
 The disks are byte for byte those of a cluster that was stopped at the earlier time, and that one must start. Only a witness outside the cluster could tell them apart. No fix was tried.
 

@@ -1,7 +1,7 @@
 # Some Parquet values are spelled otherwise than by DuckDB
 
 Names: files-9
-State: open
+State: not a bug, but [a documented limit](../../docs/use/files.md#parquet)
 
 ## Who found it
 

@@ -1,7 +1,7 @@
 # A proxy that normalises paths turns a row's deletion into a table's drop
 
 Names: guards-known32
-State: open
+State: not a bug, but [a documented limit](../../docs/run/proxies.md#paths)
 
 ## Who found it
 

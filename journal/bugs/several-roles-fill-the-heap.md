@@ -17,7 +17,7 @@ Each role took the shares of a node that has no other: half of the heap for tabl
 
 ## Fix
 
-`HeapShares` has all of them, and they are [smaller with several roles](../../docs/quotas.md#tables-that-a-heap-can-hold). A first try left requests a quarter of the heap. The node then refused tables at 9,107, but near its limit of objects 36 lookups of 3 MB ended it.
+`HeapShares` has all of them, and they are [smaller with several roles](../../engine/README.md#tables-that-a-heap-can-hold). A first try left requests a quarter of the heap. The node then refused tables at 9,107, but near its limit of objects 36 lookups of 3 MB ended it.
 The likely reason is that ZGC gives such buffers whole pages of 2 MB. Requests have an eighth now. In one run the node then reached both limits, took that load with 155 MB in use, and answered 200, 429 or 507. A builder with other roles was [run full later](several-roles-refuse-large-requests.md).
 
 This left the shares of a node with one role unchanged. Those of a serving node passed its heap, and were [cut later](full-serving-node-ends.md).

@@ -23,7 +23,7 @@ of 256 MB, one kind of work at a time. The rest was read.
 
 | Work | Holds at once | Bound for the node | Tried |
 |---|---|---|---|
-| Lookups, edits, pages, changes, exports | What [the budget's table](../../docs/quotas.md#a-nodes-budget) says | Budget | Four exports of 700 MB |
+| Lookups, edits, pages, changes, exports | What [the budget's table](../../engine/README.md#a-nodes-budget) says | Budget | Four exports of 700 MB |
 | Lists, placement, status of an upload | A page of 10,000, or all placements | Four workers build them; then the budget | Lists, placement |
 | Receiving a file | Text, pages, packed rows | The parser's memory, the outbox, the budget | Yes |
 | Sorting a small table | About four times its 32 MiB | Workspace | 4 million short rows, four at once |

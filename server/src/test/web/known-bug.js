@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 
 /**
- * The check must fail by an assertion. Once it passes, it fails the test, so that the README's known issue goes with the bug.
+ * The check must fail by an assertion. Once it passes, it fails the test, so that its known issue goes with the bug.
  * @param {string} names the bug's, as its file in journal/bugs gives them
  * @param {() => void} check
  */
@@ -11,6 +11,6 @@ export function knownBug(names, check) {
   assert.throws(
     check,
     assert.AssertionError,
-    `The known bug ${names} no longer shows. Remove knownBug, and the bug's entry in the README's known issues`,
+    `The known bug ${names} no longer shows. Remove knownBug, and the bug's entry in docs/known-issues.md`,
   );
 }

@@ -83,7 +83,7 @@ public final class Table {
     /**
      * Erases the deleted rows and the history for good, of a dropped table too. It makes no version, and returns the one at which
      * it began: a row that was deleted after that needs another purge. A deleted row's key and fingerprints of its cells stay, as
-     * docs/guides.md describes. It takes about as long as an upload of the table, and is refused while one is open.
+     * docs/run/erasing.md describes. It takes about as long as an upload of the table, and is refused while one is open.
      */
     public Commit purge() {
         return purge(WriteOptions.DEFAULT);

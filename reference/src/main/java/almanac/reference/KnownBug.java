@@ -12,8 +12,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows an open bug. The test runs and must fail by an assertion. Once it passes, it fails the build, so that
- * the mark and the README's known issue go with the bug.
+ * Marks a test that shows an open bug, or a limit that the manual states. The test runs and must fail by an assertion.
+ * Once it passes, it fails the build, so that the mark and its known issue go with the bug.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -47,7 +47,7 @@ public @interface KnownBug {
                 return;
             }
             throw new AssertionError("The known bug " + names
-                    + " no longer shows. Remove @KnownBug, and the bug's entry in the README's known issues");
+                    + " no longer shows. Remove @KnownBug, and the bug's entry in docs/known-issues.md");
         }
     }
 }

@@ -57,7 +57,7 @@ record Proxy(Process process, URI url, SSLContext trust) implements AutoCloseabl
         TlsFiles tls = certify(folder, port);
         Path pem = Files.writeString(
                 folder.resolve("haproxy.pem"), Files.readString(tls.certificate()) + Files.readString(tls.key()));
-        String documented = Files.readString(Path.of("../docs/deployment.md"))
+        String documented = Files.readString(Path.of("../docs/run/proxies.md"))
                 .replaceFirst("(?s).*?```\n(listen almanac.*?)```.*", "$1");
         assertThat(documented).startsWith("listen almanac").contains("bind :7400");
         String site = change.apply(documented)

@@ -650,7 +650,7 @@ class ErasedBytesTest {
         });
     }
 
-    /** The ways that docs/guides.md gives. */
+    /** The ways that docs/run/erasing.md gives. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fingerprintOfAnErasedCellStaysUntilItsKeyIsClearedOrItsDeletionSettles(boolean isCleared) {

@@ -109,7 +109,7 @@ public final class NodeIdentity implements AutoCloseable {
         return refusal;
     }
 
-    /** The fields are listed in docs/identity.md. */
+    /** The fields are listed in server/README.md. */
     public Map<String, Object> status() {
         Map<String, Object> status = new LinkedHashMap<>();
         Point seen = witness.point();

@@ -139,7 +139,7 @@ public final class PointerService implements AutoCloseable {
         return member.report().ready();
     }
 
-    /** The fields are listed in docs/pointer-service.md. */
+    /** The fields are listed in server/README.md. */
     public Map<String, Object> status() {
         return member.status();
     }

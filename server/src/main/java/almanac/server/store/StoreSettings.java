@@ -5,7 +5,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.util.stream.Collectors;
 
-/** The store's settings in cluster.json; docs/store.md explains each. */
+/** The store's settings in cluster.json; docs/reference/settings.md explains each. */
 record StoreSettings(
         long capacityBytes,
         int logFileBytes,
