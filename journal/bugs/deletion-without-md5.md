@@ -20,10 +20,12 @@ The SDK sends a CRC32 in place of that header.
 The SDK's `LegacyMd5Plugin` adds the header, and the CRC32 stays. Deletions that keep failing for any reason are also a trouble of their own, "delete from the bucket".
 The fix was tried on a stand-in and on SeaweedFS, not on MinIO or Amazon's S3.
 
+A node's own disk had a sibling of this. A store's file, or one in a trash, that the disk wouldn't delete was reported once and left until a restart. It is now tried until it goes, and is the trouble "delete a file" meanwhile.
+
 ## Cost
 
 An MD5 of each deletion's list of keys.
 
 ## Test
 
-`S3FailureTest.aDeletionCarriesTheMd5ThatOlderServersDemand` and `deletionsThatKeepFailingAreATroubleOfTheirOwnUntilOneSucceeds`.
+`S3FailureTest.aDeletionCarriesTheMd5ThatOlderServersDemand` and `deletionsThatKeepFailingAreATroubleOfTheirOwnUntilOneSucceeds`. For disks, `TrashTest.aDeletionThatKeepsFailingShowsAndIsTriedUntilItSucceeds`.

@@ -6,6 +6,7 @@ import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Output;
@@ -91,7 +92,8 @@ public final class CopyFolder implements MappedFiles {
             Neighbours neighbours,
             Predicate<String> isOnThisHost,
             int threads,
-            long deletedBytesPerSecond)
+            long deletedBytesPerSecond,
+            Troubles troubles)
             throws IOException {
         this(
                 folder,
@@ -99,7 +101,7 @@ public final class CopyFolder implements MappedFiles {
                 neighbours,
                 isOnThisHost,
                 threads,
-                new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond)),
+                new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond, troubles)),
                 Mappings.mostOnThisMachine());
     }
 

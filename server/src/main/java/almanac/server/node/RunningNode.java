@@ -153,7 +153,8 @@ public final class RunningNode implements AutoCloseable {
                                                 / HEAP_PER_COPY_THREAD
                                                 / (self.has(Role.BUILD) ? 2 : 1)),
                                 Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
-                Trash.bytesPerSecond(cluster));
+                Trash.bytesPerSecond(cluster),
+                scheduler.troubles());
         ParallelRowParser parser = null;
         if (self.has(Role.BUILD)) {
             int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;

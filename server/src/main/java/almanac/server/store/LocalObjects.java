@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.core.HeapShares;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Troubles;
 import almanac.server.disk.Disk;
 import almanac.server.disk.Seal;
 import almanac.server.net.Versions;
@@ -51,7 +52,8 @@ final class LocalObjects implements AutoCloseable {
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
 
-    LocalObjects(Path folder, StoreSettings settings, HeapShares heap, LogFile.Reopening oldLogs) throws IOException {
+    LocalObjects(Path folder, StoreSettings settings, HeapShares heap, LogFile.Reopening oldLogs, Troubles troubles)
+            throws IOException {
         this.oldLogs = oldLogs;
         recent = new RecentObjects(heap.heapBytes());
         for (Path path : Disk.durableFiles(folder)) {
@@ -70,7 +72,7 @@ final class LocalObjects implements AutoCloseable {
         space = new DiskSpace(folder, settings.capacityBytes(), heap.objectBytes(), catalog::objects);
         bulkSyncs = new BulkSyncs(settings);
         largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
-        trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond());
+        trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond(), troubles);
         int fileBytes = settings.logFileBytes();
         promptLog = new SmallObjectLog(
                 "store-log", logFolder, fileBytes, space, logNumbers::incrementAndGet, logFiles::add);
@@ -168,7 +170,7 @@ final class LocalObjects implements AutoCloseable {
     void freeDeadLogs() throws IOException {
         for (LogFile file : List.copyOf(logFiles)) {
             if (file.isDead() && logFiles.remove(file)) {
-                file.delete();
+                file.delete(trash);
             }
         }
         space.measure(this::bytes);
@@ -240,7 +242,7 @@ final class LocalObjects implements AutoCloseable {
     private void free(Stored stored) {
         try {
             switch (stored) {
-                case Stored.InFile file -> trash.add(file.path());
+                case Stored.InFile file -> trash.addForGood(file.path());
                 case Stored.InLog record -> {
                     if (!record.file().isDead()) {
                         record.file().markDeleted(record);

@@ -12,7 +12,6 @@ import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -372,9 +371,9 @@ final class LogFile {
         return size;
     }
 
-    void delete() throws IOException {
+    void delete(Trash trash) throws IOException {
         channel.close();
-        Files.deleteIfExists(path);
+        trash.deleteOrRetry(path);
     }
 
     private static void mark(FileChannel channel, Stored.InLog record) throws IOException {

@@ -82,7 +82,7 @@ public final class StoreService implements AutoCloseable {
                 placement.nodes().stream().filter(each -> !each.equals(self)).toList();
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
-        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), logs);
+        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), logs, troubles);
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);

@@ -2,15 +2,19 @@ package almanac.server.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
@@ -36,6 +40,8 @@ public final class Trash implements AutoCloseable {
 
     private final Path folder;
     private final FileStore disk;
+    private final Troubles troubles;
+    private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
     private final long leastBytesPerSecond;
     private final long wantedFreeBytes;
     private final NavigableSet<Spare> spares =
@@ -49,15 +55,17 @@ public final class Trash implements AutoCloseable {
     private long creditBytes;
 
     /** At a pace of 0, files are deleted as they come. */
-    public Trash(Path folder, long bytesPerSecond) throws IOException {
+    public Trash(Path folder, long bytesPerSecond, Troubles troubles) throws IOException {
         this(
                 folder,
                 bytesPerSecond,
-                Math.min(AMPLE_BYTES, Files.getFileStore(folder).getTotalSpace() / 4));
+                Math.min(AMPLE_BYTES, Files.getFileStore(folder).getTotalSpace() / 4),
+                troubles);
     }
 
     /** @param wantedFreeBytes with less free on the disk, files go at once */
-    public Trash(Path folder, long bytesPerSecond, long wantedFreeBytes) throws IOException {
+    public Trash(Path folder, long bytesPerSecond, long wantedFreeBytes, Troubles troubles) throws IOException {
+        this.troubles = troubles;
         this.folder = folder;
         this.disk = Files.getFileStore(folder);
         this.leastBytesPerSecond = bytesPerSecond;
@@ -85,6 +93,13 @@ public final class Trash implements AutoCloseable {
     public void add(Path file) throws IOException {
         if (leastBytesPerSecond == 0 || !moveIn(file)) {
             Files.deleteIfExists(file);
+        }
+    }
+
+    /** Takes a file whose path will never name another, so that it can go on trying if the disk refuses. */
+    void addForGood(Path file) {
+        if (leastBytesPerSecond == 0 || !moveIn(file)) {
+            deleteOrRetry(file);
         }
     }
 
@@ -128,6 +143,7 @@ public final class Trash implements AutoCloseable {
     }
 
     private void tick() {
+        undeleted.removeIf(this::tryDelete);
         try {
             makeRoom(leastBytesPerSecond == 0 ? Long.MAX_VALUE : wantedFreeBytes);
         } catch (IOException e) {
@@ -179,13 +195,26 @@ public final class Trash implements AutoCloseable {
     }
 
     private void delete(@Nullable Spare spare) {
-        try {
-            if (spare != null) {
-                Files.deleteIfExists(pathOf(spare));
-            }
-        } catch (IOException e) {
-            LOG.warn("A file in {} can't be deleted until the next start", folder, e);
+        if (spare != null) {
+            deleteOrRetry(pathOf(spare));
         }
+    }
+
+    /** Deletes at once, or else as soon as the disk lets it. The path must never name another file. */
+    void deleteOrRetry(Path file) {
+        if (!tryDelete(file)) {
+            undeleted.add(file);
+        }
+    }
+
+    private boolean tryDelete(Path file) {
+        return troubles.attempt("delete a file", file, () -> {
+            try {
+                Files.deleteIfExists(file);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private Path pathOf(Spare spare) {

@@ -3,6 +3,7 @@ package almanac.server.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.Troubles;
 import almanac.format.bytes.Address;
 import almanac.server.store.Trash;
 import java.io.IOException;
@@ -17,7 +18,7 @@ class CopyDiskTest {
     @Test
     void spareFileThatFailedAWriteIsNotUsedAgain(@TempDir Path folder) throws IOException {
         Path path = folder.resolve("file");
-        try (Trash trash = new Trash(folder, 1, 0)) {
+        try (Trash trash = new Trash(folder, 1, 0, new Troubles(() -> 0))) {
             CopyDisk disk = new CopyDisk(folder, 0, trash);
             disk.discard(Files.createSymbolicLink(folder.resolve("spare"), Path.of("/dev/full")));
             assertThatThrownBy(() -> write(disk, path)).isInstanceOf(UncheckedIOException.class);

@@ -9,6 +9,7 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
@@ -181,7 +182,8 @@ class CopyFolderTest {
 
     @Test
     void spilledFileIsErasedThoughNothingElseCallsTheCollector() throws IOException {
-        SpillFile file = new SpillFile(folder, new CopyDisk(folder, 0, new Trash(folder, 0)), Duration.ofMillis(50));
+        SpillFile file = new SpillFile(
+                folder, new CopyDisk(folder, 0, new Trash(folder, 0, new Troubles(() -> 0))), Duration.ofMillis(50));
         MemorySegment slot = slotOfAFileThatGrewOldAndWasLetGo(file);
 
         StoreCluster.await("it is zeroed", () -> slot.get(ValueLayout.JAVA_BYTE, 0) == 0);
@@ -214,7 +216,7 @@ class CopyFolderTest {
                 neighbours,
                 _ -> true,
                 1,
-                new CopyDisk(folder, reserveBytes, new Trash(folder, 0)),
+                new CopyDisk(folder, reserveBytes, new Trash(folder, 0, new Troubles(() -> 0))),
                 mostMappings);
     }
 

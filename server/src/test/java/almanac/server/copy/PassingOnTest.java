@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.core.Role;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
@@ -197,7 +198,7 @@ class PassingOnTest {
             sink.accept(at, piece);
         });
         Path own = Files.createDirectory(folder.resolve(id));
-        CopyDisk disk = new CopyDisk(own, 0, new Trash(own, 1, 0));
+        CopyDisk disk = new CopyDisk(own, 0, new Trash(own, 1, 0, new Troubles(() -> 0)));
         CopyFolder copies = new CopyFolder(
                 own,
                 new CompressingStore(objects, compresses),

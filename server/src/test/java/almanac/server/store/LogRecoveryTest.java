@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.HeapShares;
 import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.Disk;
 import almanac.server.disk.Seal;
@@ -178,7 +179,8 @@ class LogRecoveryTest {
                 folder,
                 StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())),
                 HeapShares.ofThisProcess(List.of(Role.STORE)),
-                LogFile.FROM_DISK);
+                LogFile.FROM_DISK,
+                new Troubles(() -> 0));
         objects.recover();
         return objects;
     }
