@@ -1,7 +1,7 @@
 # The admin's late retry of a write is saved again in a tenant that was made again
 
-Names: core3-6, try9-2
-State: open
+Names: admins-retry-in-the-next-tenant, core3-6, try9-2
+State: fixed
 
 ## Who found it
 
@@ -19,16 +19,25 @@ A tenant's deletion erases its tables' outcomes. The tenant's own tokens are rev
 
 ## Fix
 
-None. The very same requests come from an admin who deletes a tenant, makes it again and runs the same loading script. Keeping the outcomes would tell that script "saved at version 1" while the new tenant has
-no such table, which is a loss where this is a repeat. Keeping only the keys, and refusing them, gives the retry a second outcome all the same. `PurgesTest` holds that the keys are free again.
+The very same requests come from an admin who deletes a tenant, makes it again and runs the same loading script, so only the writer can tell a retry. A third model gave each life of a name, and each time between two, an id. A write may send it as `Almanac-Tenant-Id`, and under another id gets 412 `tenant_changed`. The node checks it before it reads the body, and the swap checks it again.
 
-Keeping the keys of makings that change nothing [was built, and undone](retries-of-tenants.md). One list for a tenant is contended and overflows, and a record for each key would let the map grow without a bound.
-Keeping every `tenant_not_found` needs the same room, and would refuse for a day the job that does as the error says, makes the tenant and tries again. It is kept only for deletions, whose retry destroys data.
+The Java client asks for the id once for each tenant, and only with the admin token. A new write whose id is out of date goes on under the present one. A retry ends as an unknown outcome. The keys that the client makes end in the id, so a program or a command that keeps only the key ties its retry too.
+
+| Way | Why not |
+|---|---|
+| Keep the outcomes | The loading script hears "saved at version 1" while the new tenant has no such table |
+| Keep only the keys, and refuse them | A second outcome all the same, and the script is refused |
+| Keep the keys of makings that change nothing | [Built, and undone](retries-of-tenants.md): one list is contended and overflows |
+| Learn the id from the first write's reply | That write is the one whose reply may be lost |
+| Refuse the first write, and tell the id then | A large file would be sent twice |
+| An option for the id, beside the key | Programs that keep only the key would stay unsafe |
+
+A write without the header is as before. So is one under a key that the caller chose, if another process sends it: that is the loading script.
 
 ## Cost
 
-None.
+One request for each tenant and client, with the admin token only. One more condition in the swaps of its writes.
 
-## Test
+## Tests
 
-`RemadeTenantsTest.adminsRetriedUploadIsNotSavedAgainInTheNextTenant`, `retriedMakingThatFoundItsTenantBringsNoDeletedOneBack` and `changeOfLimitsThatFoundNoTenantIsRefusedAgain`, which are expected to fail.
+`RemadeTenantsTest` over HTTP, `LateWritesOfTenantsTest` for the swap, and `TenantIdsTest` for the client. The three tests that were expected to fail now send the id, and expect `tenant_changed` in place of the first outcome, which the deletion has erased.

@@ -137,12 +137,21 @@ public final class Almanac implements AutoCloseable {
 
     /** Makes the tenant unless it exists. Needs the admin token. */
     public JsonTree createTenant(String tenant) {
-        return transport.json(Call.write("PUT", Call.tenantPath(tenant)), "tenant");
+        return makeOrDelete(tenant, Call.write("PUT", Call.tenantPath(tenant)));
     }
 
     /** Deletes a tenant for good, with its tokens, tables and history. Needs the admin token. */
     public JsonTree deleteTenant(String tenant) {
-        return transport.json(Call.write("DELETE", Call.tenantPath(tenant)).lengthy(), "tenant");
+        return makeOrDelete(
+                tenant, Call.write("DELETE", Call.tenantPath(tenant)).lengthy());
+    }
+
+    private JsonTree makeOrDelete(String tenant, Call call) {
+        try {
+            return transport.json(call, "tenant");
+        } finally {
+            transport.tenantIds().forget(tenant);
+        }
     }
 
     /** A tenant's limits, and what it uses. */

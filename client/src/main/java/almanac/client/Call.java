@@ -21,6 +21,7 @@ final class Call {
 
     private static final Pattern PLAIN = Pattern.compile("[\\w-][\\w.-]*");
 
+    private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
     private static final Pattern TABLE = Pattern.compile("/v1/tenants/([^/?]+)/tables/([^/?]+)");
 
     private final String method;
@@ -29,6 +30,7 @@ final class Call {
     private BodyPublisher body = BodyPublishers.noBody();
     private @Nullable TableName edited;
     private @Nullable String expected;
+    private @Nullable String madeKey;
     private boolean lengthy;
     private boolean packed;
     private boolean streamed;
@@ -48,7 +50,9 @@ final class Call {
     }
 
     static Call write(String method, String path) {
-        return new Call(method, path).header(IDEMPOTENCY_KEY, UUID.randomUUID().toString());
+        Call call = new Call(method, path);
+        call.madeKey = UUID.randomUUID().toString();
+        return call.header(IDEMPOTENCY_KEY, call.madeKey);
     }
 
     /** Percent-encodes text for a query. */
@@ -134,6 +138,30 @@ final class Call {
     Call editing(TableName table) {
         edited = table;
         return this;
+    }
+
+    /** Whether its key is new with this call, and not the caller's. */
+    boolean hasMadeKey() {
+        return madeKey != null && headers.getOrDefault(IDEMPOTENCY_KEY, "").startsWith(madeKey);
+    }
+
+    /** Does nothing to a key that the caller gave. */
+    void endMadeKeyWith(String end) {
+        if (hasMadeKey()) {
+            header(IDEMPOTENCY_KEY, madeKey + end);
+        }
+    }
+
+    /** The tenant that its path names, if any. */
+    @Nullable
+    String tenant() {
+        Matcher path = TENANT.matcher(target);
+        return path.lookingAt() ? path.group(1) : null;
+    }
+
+    @Nullable
+    String tenantId() {
+        return headers.get(TenantIds.HEADER);
     }
 
     /** The table that its path names, if any. */

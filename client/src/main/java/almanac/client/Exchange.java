@@ -68,6 +68,7 @@ final class Exchange {
         }
         TableName turnOf = null;
         try {
+            transport.tenantIds().tie(call);
             turnOf = awaitTurn();
             while (true) {
                 long waitNanos = advance(System.nanoTime());
@@ -225,6 +226,13 @@ final class Exchange {
         }
         if (response.isRefusal() && isOfBrokenBody(response)) {
             sendBrokenBodyAgain(response.problem());
+            return null;
+        }
+        if (response.problem().code().equals("tenant_changed")) {
+            retryAfter(response.problem(), 0);
+            if (!transport.tenantIds().tieAnew(call, last, hasUnsettledAttempt())) {
+                throw giveUp();
+            }
             return null;
         }
         if (response.isRefusal()) {

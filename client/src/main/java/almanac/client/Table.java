@@ -24,6 +24,14 @@ public final class Table {
         return name;
     }
 
+    /**
+     * An idempotency key for one write, to keep for a retry by another process. With the admin token it costs a request, and names the
+     * tenant as it is now: a write under it is never saved in a tenant that was made again under the same name.
+     */
+    public String newIdempotencyKey() {
+        return transport.tenantIds().newKey(name.tenant());
+    }
+
     /** Makes an empty table, unless one of this shape exists. The columns include the key column. */
     public Commit create(String keyColumn, List<String> columns) {
         return create(keyColumn, columns, WriteOptions.DEFAULT);
@@ -181,7 +189,7 @@ public final class Table {
     }
 
     private UploadOptions begin(String verb, UploadOptions options) {
-        UploadOptions keyed = options.keyed();
+        UploadOptions keyed = options.keyed(this::newIdempotencyKey);
         if (!options.declaresBase()) {
             KnownFile.fixBase(transport, path + verb, keyed);
         }
@@ -193,7 +201,7 @@ public final class Table {
      * same options. Otherwise nothing is written. {@link #replace} tries this by itself for a large file.
      */
     public Optional<UploadResult> replaceIfSame(Iterator<Csv> parts, UploadOptions options) {
-        UploadOptions keyed = options.keyed();
+        UploadOptions keyed = options.keyed(this::newIdempotencyKey);
         return options.declaresBase() || KnownFile.fixBase(transport, path + "/replace", keyed)
                 ? KnownFile.replace(transport, path, parts, keyed)
                 : KnownFile.retry(transport, path, parts, keyed);

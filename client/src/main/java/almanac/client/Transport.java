@@ -19,6 +19,7 @@ final class Transport {
     private final List<HttpNode> nodes;
     private final ClientOptions options;
     private final String token;
+    private final TenantIds tenantIds;
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
     private final Packing packing;
     private final EditTurns editTurns = new EditTurns();
@@ -35,6 +36,7 @@ final class Transport {
                 urls.stream()
                         .allMatch(url -> String.valueOf(url.getHost()).matches("localhost|127\\.[\\d.]+|\\[::1]")));
         this.token = token;
+        this.tenantIds = new TenantIds(token, this::send);
         this.options = options;
     }
 
@@ -48,6 +50,10 @@ final class Transport {
 
     SeenVersions seen() {
         return seen;
+    }
+
+    TenantIds tenantIds() {
+        return tenantIds;
     }
 
     EditTurns editTurns() {
@@ -77,12 +83,16 @@ final class Transport {
         Response response;
         try {
             response = new Exchange(this, call, options).run();
+        } catch (OutcomeUnknownException unknown) {
+            tenantIds.leftOpen(call);
+            throw unknown;
         } catch (RefusedException refused) {
             if (table != null) {
                 seen.saw(table, refused.problem().detail("version").asLong(0));
             }
             throw refused;
         }
+        tenantIds.settled(call);
         if (table != null) {
             seen.sawIn(table, response);
         }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The options of an upload or a restore. Immutable: start from {@link #DEFAULT}. */
@@ -210,9 +210,8 @@ public final class UploadOptions {
     }
 
     /** With a key of their own unless they have one, for an upload that takes more than one call. */
-    UploadOptions keyed() {
-        return idempotencyKey(
-                Objects.requireNonNull(write.applyTo(Call.write("POST", "")).idempotencyKey()));
+    UploadOptions keyed(Supplier<String> newKey) {
+        return write.hasKey() ? this : idempotencyKey(newKey.get());
     }
 
     Call applyTo(Call call) {

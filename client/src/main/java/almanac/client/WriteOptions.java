@@ -45,6 +45,10 @@ public final class WriteOptions {
         return new WriteOptions(more, abandonsHistory);
     }
 
+    boolean hasKey() {
+        return headers.containsKey(Call.IDEMPOTENCY_KEY);
+    }
+
     Call applyTo(Call call) {
         headers.forEach(call::header);
         return abandonsHistory ? call.option("abandon_history", true) : call;

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -55,6 +56,8 @@ final class FakeHttpNode implements AutoCloseable {
     }
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
+    final AtomicInteger idQuestions = new AtomicInteger();
+    volatile String tenantId = "1".repeat(16);
     final Semaphore probes = new Semaphore(0);
     private final HttpServer server = Ports.bindFree(address -> HttpServer.create(address, 0));
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -89,6 +92,11 @@ final class FakeHttpNode implements AutoCloseable {
         if (request.target().equals("/health")) {
             probes.release();
             reply(exchange, Answer.ok("{}"));
+            return;
+        }
+        if (request.target().matches("/v1/tenants/[^/]+/id")) {
+            idQuestions.incrementAndGet();
+            reply(exchange, Answer.ok("{'tenant_id': '" + tenantId + "'}"));
             return;
         }
         requests.add(request);

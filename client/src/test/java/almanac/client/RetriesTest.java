@@ -37,6 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class RetriesTest {
+    /** With the admin token a question comes before the first write, and no deadline of a millisecond allows for that. */
+    private static final String OWN_TOKEN = "alm_" + "a".repeat(16) + "_" + "b".repeat(48);
+
     private static final Answer SAVED = Answer.ok("{'version': 7}");
     private static final Answer TOO_SMALL = Answer.error(507, "node_too_small");
     private static final UploadOptions SECOND_RUN = UploadOptions.DEFAULT.idempotencyKey("used");
@@ -61,7 +64,7 @@ class RetriesTest {
                 return answers[Math.min(next.getAndIncrement(), answers.length - 1)];
             }));
         }
-        return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", options)
+        return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), OWN_TOKEN, options)
                 .table("acme/prices");
     }
 
@@ -358,7 +361,7 @@ class RetriesTest {
         }));
         ClientOptions options = new ClientOptions(Duration.ofMillis(1), Duration.ofSeconds(1));
         Table table =
-                Almanac.connect(List.of(nodes.get(0).url()), "secret", options).table("acme/prices");
+                Almanac.connect(List.of(nodes.get(0).url()), OWN_TOKEN, options).table("acme/prices");
 
         assertThat(table.replace(Csv.of("sku\na\n")).version()).isEqualTo(7);
         assertThat(nodes.get(0).requests).hasSize(1);

@@ -90,7 +90,8 @@ public final class HistoryCommands {
 
         @Override
         protected Exit run(Table table) {
-            UploadOptions options = BaseOptions.toClient(base.query(), idempotencyKey.value());
+            UploadOptions options =
+                    BaseOptions.toClient(base.query(), idempotencyKey.given().orElseGet(table::newIdempotencyKey));
             return saved("Restored version " + version, table.restore(version, options));
         }
     }

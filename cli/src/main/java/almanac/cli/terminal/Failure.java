@@ -90,7 +90,8 @@ public final class Failure extends RuntimeException {
                 ? sent
                 : JsonNodeFactory.instance.objectNode();
         String message = failure.problem().message().replace(" abandon_history=true", " --abandon-history");
-        if (failure instanceof OutcomeUnknownException unknown) {
+        if (failure instanceof OutcomeUnknownException unknown
+                && !unknown.code().equals("tenant_changed")) {
             return leftOpen(error.put("message", message), unknown.idempotencyKey());
         }
         if (failure.code().equals("tenant_not_found")) {

@@ -26,6 +26,6 @@ public final class IdempotencyKey {
     }
 
     public WriteOptions options() {
-        return WriteOptions.DEFAULT.idempotencyKey(value());
+        return given().map(WriteOptions.DEFAULT::idempotencyKey).orElse(WriteOptions.DEFAULT);
     }
 }

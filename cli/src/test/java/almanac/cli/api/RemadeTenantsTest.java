@@ -1,9 +1,15 @@
 package almanac.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.reference.KnownBug;
+import almanac.client.Almanac;
+import almanac.client.OutcomeUnknownException;
+import almanac.client.Table;
+import almanac.client.WriteOptions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,36 +83,101 @@ class RemadeTenantsTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("core3-6")
     void retriedMakingThatFoundItsTenantBringsNoDeletedOneBack() {
-        Http keyed = admin.with("Idempotency-Key", "make");
+        Http keyed = tiedTo(tenant).with("Idempotency-Key", "make");
         keyed.put(tenant, "").ok();
         admin.delete(tenant).ok();
 
-        keyed.put(tenant, "").ok();
+        keyed.put(tenant, "").fails(412, "tenant_changed");
+
         assertThat(admin.get(tenant).status()).isEqualTo(404);
     }
 
     @Test
-    @KnownBug("try9-2")
-    void changeOfLimitsThatFoundNoTenantIsRefusedAgain() {
-        String later = tenant + "-later";
-        Http keyed = admin.with("Idempotency-Key", "limits");
-        keyed.patch(later, "{'tables':1}");
-        admin.put(later, "").ok();
+    void makingAndDeletionAreRetriedUnderTheIdThatTheyEnded() {
+        Http deletion = tiedTo(tenant).with("Idempotency-Key", "delete");
+        deletion.delete(tenant).ok();
+        Http making = tiedTo(tenant).with("Idempotency-Key", "make");
+        making.put(tenant, "").ok();
 
-        assertThat(keyed.patch(later, "{'tables':1}").status()).isEqualTo(404);
+        deletion.delete(tenant).ok();
+        making.put(tenant, "").ok();
+
+        admin.get(tenant).ok();
     }
 
     @Test
-    @KnownBug("core3-6")
+    void changeOfLimitsThatFoundNoTenantIsRefusedAgain() {
+        String later = tenant + "-later";
+        Http keyed = tiedTo(later).with("Idempotency-Key", "limits");
+        keyed.patch(later, "{'tables':1}").fails(404, "tenant_not_found");
+        admin.put(later, "").ok();
+
+        keyed.patch(later, "{'tables':1}").fails(412, "tenant_changed");
+    }
+
+    @Test
     void adminsRetriedUploadIsNotSavedAgainInTheNextTenant() {
-        Http keyed = admin.with("Idempotency-Key", "upload");
-        JsonNode first = keyed.post(table + "/replace", PRICES).ok();
+        Http keyed = tiedTo(tenant).with("Idempotency-Key", "upload");
+        keyed.post(table + "/replace", PRICES).ok();
         makeAgain();
 
-        assertThat(keyed.post(table + "/replace", PRICES).ok().required("version"))
-                .isEqualTo(first.required("version"));
+        keyed.post(table + "/replace", PRICES).fails(412, "tenant_changed");
+
+        admin.get(table).fails(404, "table_not_found");
+        tiedTo(tenant)
+                .with("Idempotency-Key", "upload")
+                .post(table + "/replace", PRICES)
+                .ok();
+    }
+
+    @Test
+    void noKindOfWriteReachesTheNextTenant() {
+        Http late = tiedTo(tenant);
+        makeAgain();
+        List<String> tried = new ArrayList<>();
+
+        admin.get("/openapi.json")
+                .ok()
+                .required("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    // A making that finds a tenant writes nothing.
+                    if (operation.path("parameters").toString().contains("Almanac-Tenant-Id")
+                            && !operation.required("operationId").asString().equals("createTenant")) {
+                        String target = path.replace("{tenant}", tenantName).replaceAll("\\{\\w+}", "1");
+                        late.send(method.toUpperCase(Locale.ROOT), target, new byte[0])
+                                .fails(412, "tenant_changed");
+                        tried.add(operation.required("operationId").asString());
+                    }
+                }));
+
+        assertThat(tried).contains("putRow", "replace", "purge", "createToken", "deleteTenant");
+        admin.with("Almanac-Tenant-Id", "acme").delete(tenant).fails(400, "invalid_request");
+    }
+
+    @Test
+    void clientFollowsItsTenantWithNewWritesButNotWithAKeyThatItMadeEarlier() {
+        try (Almanac almanac = Almanac.connect(List.of(admin.node()), admin.token())) {
+            Table prices = almanac.table(tenantName, "prices");
+            WriteOptions early = WriteOptions.DEFAULT.idempotencyKey(prices.newIdempotencyKey());
+            prices.create("old", List.of("old"), early);
+            makeAgain();
+
+            prices.create("new", List.of("new"));
+            prices.drop();
+
+            assertThatThrownBy(() -> prices.create("old", List.of("old"), early))
+                    .isInstanceOfSatisfying(
+                            OutcomeUnknownException.class,
+                            unknown -> assertThat(unknown.code()).isEqualTo("tenant_changed"));
+            admin.get(table).fails(404, "table_not_found");
+        }
+    }
+
+    private Http tiedTo(String tenantPath) {
+        return admin.with(
+                "Almanac-Tenant-Id",
+                admin.get(tenantPath + "/id").ok().required("tenant_id").asString());
     }
 
     private JsonNode used() {

@@ -16,6 +16,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.storage.PackShares;
+import almanac.engine.tenant.TenantId;
 import almanac.engine.tenant.Token;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
@@ -56,6 +57,7 @@ final class Draft implements AutoCloseable {
     private final Transaction transaction = new Transaction();
     private final Leases outputs;
     private Leases.@Nullable Lease room;
+    private @Nullable Long requiredTenantId;
     private Table table;
     private boolean changed;
 
@@ -153,13 +155,14 @@ final class Draft implements AutoCloseable {
         Outcome outcome;
         try {
             authorize(request.token());
+            requireTenantOf(request);
             outcome = decide.get();
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
             }
-            if (e.code() == ErrorCode.UNAUTHORIZED) {
-                // It leaves the key free for another token. The swap still proves that no earlier try has landed.
+            if (e.code() == ErrorCode.UNAUTHORIZED || e.code() == ErrorCode.TENANT_CHANGED) {
+                // It leaves the key free for another writer. The swap still proves that no earlier try has landed.
                 changed = true;
                 return new Outcome.Refused(e.problem());
             }
@@ -180,6 +183,15 @@ final class Draft implements AutoCloseable {
         if (Token.isIssued(token) && !authorized.contains(token)) {
             transaction.require(Token.unrevoked(node.catalog(), token));
             authorized.add(token);
+        }
+    }
+
+    /** As {@link #authorize}, for a request that was first sent to another life of the tenant. */
+    void requireTenantOf(Request request) {
+        Long id = request.tenantId();
+        if (id != null && !id.equals(requiredTenantId)) {
+            TenantId.require(node.catalog(), name.tenant(), id, transaction);
+            requiredTenantId = id;
         }
     }
 

@@ -67,6 +67,8 @@ final class UploadOperations {
                 return record(upload);
             });
         }
+        // Its commit needs no such check, since a tenant's deletion closes its uploads.
+        draft.requireTenantOf(request);
         Key key = draft.keyOf(request);
         Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
         draft.readOutcomes(List.of(key, ownKey));

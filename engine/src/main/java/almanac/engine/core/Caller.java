@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param asSent the SHA-256 of its request as it was sent, if that has so much JSON that some node may be too small to read it
  * @param abandonsHistory whether the write may give up history and outcomes that can't be read. It is no part of the request that
  *     the key stands for, so a retry may add it
+ * @param tenantId the id that the tenant had when the write was first sent, if the writer told it
  */
 public record Caller(
-        String token, String idempotencyKey, boolean isKeyOwn, byte @Nullable [] asSent, boolean abandonsHistory) {
+        String token,
+        String idempotencyKey,
+        boolean isKeyOwn,
+        byte @Nullable [] asSent,
+        boolean abandonsHistory,
+        @Nullable Long tenantId) {
     public Caller(String token, String idempotencyKey, boolean isKeyOwn) {
-        this(token, idempotencyKey, isKeyOwn, null, false);
+        this(token, idempotencyKey, isKeyOwn, null, false, null);
     }
 
     public Caller(String token, String idempotencyKey) {
@@ -28,10 +34,14 @@ public record Caller(
     }
 
     public Caller sentAs(byte @Nullable [] digest) {
-        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory);
+        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory, tenantId);
     }
 
     public Caller abandoningHistory(boolean abandons) {
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons, tenantId);
+    }
+
+    public Caller inTenant(@Nullable Long id) {
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, id);
     }
 }

@@ -34,6 +34,7 @@ public enum ErrorCode {
     VERSION_EXPIRED(410, "The version has left the history, or a recovery lost it."),
     ROW_CHANGED(412, "The edit's condition failed. Read the row again."),
     FILE_UNKNOWN(412, "`same_as` is not the digest of the table's last file. Send the file."),
+    TENANT_CHANGED(412, "The tenant was deleted or made since `Almanac-Tenant-Id` was read."),
     TOO_LARGE(413, "The request passes a limit, or the node's memory could never hold it."),
     IDEMPOTENCY_KEY_REUSED(422, "That idempotency key came with another request before."),
     TOO_MANY_REQUESTS(429, "The tenant is over its rate, or over its share of the node."),

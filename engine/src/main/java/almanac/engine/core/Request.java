@@ -22,7 +22,8 @@ public record Request(
         long fingerprint,
         String token,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandonsHistory) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandonsHistory,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tenantId) {
     private static final int KEY_BYTES = 16;
     private static final int DIGEST_BYTES = 16;
 
@@ -37,7 +38,8 @@ public record Request(
                 Cbor.fingerprintOf(asked),
                 caller.token(),
                 caller.asSent(),
-                caller.abandonsHistory());
+                caller.abandonsHistory(),
+                caller.tenantId());
     }
 
     /**
@@ -47,12 +49,14 @@ public record Request(
     public static Request of(Caller caller, Object content, Encoding encoding) {
         Request bare = of(caller, content);
         Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
-        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent, bare.abandonsHistory);
+        return new Request(
+                bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent, bare.abandonsHistory, bare.tenantId);
     }
 
     /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
     public static Request unread(Caller caller) {
-        return new Request(keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null, false);
+        return new Request(
+                keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null, false, caller.tenantId());
     }
 
     public static boolean isOfUnread(byte @Nullable [] digest) {

@@ -66,6 +66,7 @@ public final class TenantLimits {
         long key = ByteBuffer.wrap(Sha256.of(caller.idempotencyKey())).getLong();
         long fingerprint = Cbor.fingerprint(List.of(new TreeMap<>(set), new TreeSet<>(reset)));
         node.catalog().update(transaction -> {
+            TenantId.require(node.catalog(), tenant, caller.tenantId(), transaction);
             PointerStore.Condition undeleted = Tenant.undeleted(node.catalog(), tenant);
             Versioned<Overrides> record = node.catalog().read(Overrides.FAMILY, tenant);
             List<Change> changes = remembered(node.catalog(), record.value());

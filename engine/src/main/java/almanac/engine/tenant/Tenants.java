@@ -44,7 +44,10 @@ public final class Tenants {
                 throw ErrorCode.UNAVAILABLE.because("The tenant " + tenant + " is still being deleted. Try again.");
             }
             if (was == null || was.state() == Tenant.State.DELETED) {
-                transaction.replace(record, new Tenant(node.scheduler().wallMillis(), Tenant.State.LIVE, deletions));
+                TenantId.require(catalog, tenant, caller.tenantId(), transaction);
+                // Its id must rise, whatever this node's clock says.
+                long createdMillis = Math.max(node.scheduler().wallMillis(), was == null ? 0 : was.createdMillis() + 1);
+                transaction.replace(record, new Tenant(createdMillis, Tenant.State.LIVE, deletions));
                 if (caller.isKeyOwn()) {
                     TenantKeys.remember(catalog, tenant, key, MADE, transaction);
                 }
@@ -68,12 +71,21 @@ public final class Tenants {
             if (record.value() == null) {
                 TenantKeys.remember(catalog, tenant, key, NONE_TO_DELETE, transaction.require(record.unchanged()));
             } else if (!record.get().deletions().contains(key)) {
+                if (record.get().state() == Tenant.State.LIVE) {
+                    TenantId.require(catalog, tenant, caller.tenantId(), transaction);
+                }
                 transaction.replace(record, record.get().deletedBy(key));
             }
         });
         if (TenantKeys.find(catalog, tenant, key) == NONE_TO_DELETE) {
             throw Tenant.notFound(tenant);
         }
+    }
+
+    /** The name's present {@link TenantId}, whether or not it has a tenant. */
+    public long idOf(String tenant) {
+        node.catalog().sync();
+        return TenantId.of(node.catalog(), tenant);
     }
 
     public Page<String> list(@Nullable String cursor, int limit) {

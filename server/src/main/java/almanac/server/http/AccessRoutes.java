@@ -4,6 +4,7 @@ import static almanac.server.http.Reply.fields;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Ids;
 import almanac.engine.core.Caller;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Grant.Access;
@@ -36,6 +37,7 @@ final class AccessRoutes {
     List<Route> routes() {
         return List.of(
                 admin(HttpMethod.GET, "/v1/tenants", this::listTenants).taking(Route.PAGING),
+                Route.of(HttpMethod.GET, Route.TENANT + "/id", Route.Guard.READ, this::tenantId),
                 admin(HttpMethod.PUT, Route.TENANT, this::createTenant),
                 admin(HttpMethod.DELETE, Route.TENANT, this::deleteTenant).withWholeMap(),
                 admin(
@@ -67,6 +69,14 @@ final class AccessRoutes {
         return exchange.run(
                 () -> engine.tenants().list(cursor, limit),
                 page -> exchange.page("tenants", page, name -> Map.of("name", name)));
+    }
+
+    private CompletableFuture<Reply> tenantId(Exchange exchange) {
+        String tenant = exchange.tenant();
+        return exchange.run(
+                () -> fields(
+                        "tenant", tenant, "tenant_id", Ids.text(engine.tenants().idOf(tenant))),
+                Reply::json);
     }
 
     private CompletableFuture<Reply> createTenant(Exchange exchange) {

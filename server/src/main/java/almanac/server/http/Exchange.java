@@ -223,7 +223,9 @@ final class Exchange {
 
     /** Ask once any JSON of the request has been read, since a retry may be known by those bytes. Any thread. */
     Caller caller() {
-        return keyedCaller().abandoningHistory(options.flag(Route.ABANDON_HISTORY, false));
+        return keyedCaller()
+                .inTenant(TenantCheck.idIn(request))
+                .abandoningHistory(options.flag(Route.ABANDON_HISTORY, false));
     }
 
     private Caller keyedCaller() {

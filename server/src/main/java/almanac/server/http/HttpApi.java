@@ -260,6 +260,10 @@ public final class HttpApi {
         if (key != null && !route.isRead() && !network.isFromNode(exchange.request)) {
             exchange.onReply(engine.writesInHand().take(grant.token(), key));
         }
+        return TenantCheck.before(exchange, engine.node().catalog(), () -> dispatch(exchange, route));
+    }
+
+    private CompletableFuture<Reply> dispatch(Exchange exchange, Route route) {
         Supplier<CompletableFuture<Reply>> here = () -> route.handler().apply(exchange);
         return switch (route.place()) {
             case HERE -> here.get();

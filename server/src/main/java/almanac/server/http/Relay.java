@@ -53,6 +53,7 @@ final class Relay {
     private static final List<String> REQUEST_HEADERS = List.of(
             "Authorization",
             "Idempotency-Key",
+            TenantCheck.HEADER,
             "Content-Length",
             "Content-Type",
             "Content-Encoding",
