@@ -25,6 +25,9 @@ final class Machine {
     final Role role;
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
+    /** A process takes it in when it starts. */
+    long budgetBytes = BUDGET_BYTES;
+
     // Those of the latest process.
     Life life;
     Engine engine;
@@ -57,7 +60,7 @@ final class Machine {
         life = started;
         disk = new FakeDisk(life, store, files);
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
-        engine = new Engine(node, "admin", BUDGET_BYTES, parser, disk);
+        engine = new Engine(node, "admin", budgetBytes, parser, disk);
         engine.start();
     }
 

@@ -329,7 +329,7 @@ final class Scene {
         new Aftermath(cluster, auditor).check();
     }
 
-    private static UploadOptions options(String query) {
+    static UploadOptions options(String query) {
         Map<String, String> given = new HashMap<>();
         Stream.of(query.split("&"))
                 .filter(option -> !option.isEmpty())
@@ -343,9 +343,9 @@ final class Scene {
                         : null,
                 given.containsKey("overwrite_edits") ? Boolean.TRUE : null,
                 given.containsKey("dry_run"),
-                true,
-                Duplicates.REFUSE,
-                false,
+                !given.containsKey("create"),
+                Duplicates.valueOf(given.getOrDefault("duplicates", "refuse").toUpperCase(Locale.ROOT)),
+                given.containsKey("allow_empty"),
                 given.containsKey("allow_schema_change"),
                 null,
                 null,
@@ -355,13 +355,13 @@ final class Scene {
                                 ? Terms.OnClash.valueOf(given.get("on_clash").toUpperCase(Locale.ROOT))
                                 : null,
                         given.containsKey("allow_shrink") ? Boolean.TRUE : null,
-                        null,
+                        given.containsKey("expect_rows") ? Long.valueOf(given.get("expect_rows")) : null,
                         given.containsKey("rename") ? List.of(given.get("rename")) : null,
                         given.containsKey("mode")
                                 ? RuleOptions.Mode.valueOf(given.get("mode").toUpperCase(Locale.ROOT))
                                 : null,
                         given.get("delete_column")),
-                null,
+                given.containsKey("key") ? StoryKeys.current().choice(given.get("key")) : null,
                 null);
     }
 }
