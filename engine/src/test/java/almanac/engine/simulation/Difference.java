@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 /** One way in which twins differ, and which no reply may show. */
 record Difference(
         String name,
-        BiConsumer<Setup, Dice> setUp,
+        BiConsumer<Setup, Dice> inSetup,
         BiConsumer<Cluster, Dice> atStart,
         BiConsumer<Cluster, Dice> beforeStep) {
 
@@ -39,10 +39,10 @@ record Difference(
                 restart(cluster.machines);
             }),
             fromTheStart("a bucket", (cluster, _) -> cluster.objects.becomeBucket(cluster)),
-            // Unlike a story's weather it lasts, so it must let a listing of many pages through.
+            // Unlike a story's weather it lasts, so it loses nothing: no read of a thousand slices would get through.
             fromTheStart(
                     "a bad network",
-                    (cluster, _) -> cluster.network.weather = new Weather(2000, 0.001, 0.0005, 0.0005, 0.1, 0.02, 0.2)),
+                    (cluster, _) -> cluster.network.weather = new Weather(2000, 0.001, 0, 0, 0.1, 0.02, 0.2)),
             nowAndThen("time for upkeep", 0.2, (cluster, dice) -> cluster.outside.sleep(dice.spread(35_000))),
             nowAndThen("restarts of all nodes", 0.04, (cluster, _) -> restart(cluster.machines)),
             nowAndThen(

@@ -48,7 +48,7 @@ final class Twin {
             Dice shared = new Dice(own.any());
             outside.world.keys = shared.chance(0.5) ? StoryKeys.PLAIN : shared.oneOf(StoryKeys.values());
             Difference.Setup setup = new Difference.Setup();
-            differences.forEach(difference -> difference.setUp().accept(setup, own));
+            differences.forEach(difference -> difference.inSetup().accept(setup, own));
             Cluster cluster = new Cluster(outside, setup.settings(WINDOW_MILLIS), setup.rowsPerChunk);
             differences.forEach(difference -> difference.atStart().accept(cluster, own));
             new TwinStory(new Twin(cluster, transcript, tally), shared)
