@@ -158,7 +158,8 @@ public final class HandEditing {
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
         // An upload may or may not keep the entry of a cleared key, so that must not count afterwards.
-        boolean isForgettable = !entry.holdsAnything() && entry.version() < table.base().version();
+        boolean isForgettable =
+                !entry.holdsAnything() && entry.version() < table.base().version();
         boolean isDroppedByAFile = now == null && (entry.rowEditedAt() <= base || isForgettable);
         boolean reversesRow = (now == null) != (after == null)
                 && edited.has(now == null ? Entry.Presence.ABSENT : Entry.Presence.PRESENT);

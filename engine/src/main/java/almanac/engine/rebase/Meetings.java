@@ -64,7 +64,7 @@ final class Meetings {
     private void holdOne(Batch batch) {
         check(batch, batch.meet(rule));
         count(rule, 1);
-        boolean writesEntry = keepsRuns ? rule.changesEntry() : rule.holdsAnything();
+        boolean writesEntry = writesEntry(rule);
         boolean writesNotes = writesNotes(rule, batch);
         boolean outranks = rule.outranksRestoredNotes();
         boolean lists = rule.isCounted();
@@ -80,7 +80,7 @@ final class Meetings {
                     batch.restored,
                     batch.restoredNotes);
             count(earlierRule, -1);
-            writesEntry |= !corrects || earlierRule.changesEntry();
+            writesEntry |= !corrects || writesEntry(earlierRule);
             writesNotes |= writesNotes(earlierRule, batch);
             outranks |= earlierRule.outranksRestoredNotes();
             lists |= earlierRule.isCounted();
@@ -101,6 +101,10 @@ final class Meetings {
     private void add(RunBuffer run, Batch batch, ValueAt value) {
         run.add(batch.keys, batch.index(), value);
         bytes += batch.keys.length(batch.index()) + value.length();
+    }
+
+    private boolean writesEntry(RebaseRule met) {
+        return keepsRuns ? met.changesEntry() : met.holdsAnything();
     }
 
     private boolean writesNotes(RebaseRule met, Batch batch) {
