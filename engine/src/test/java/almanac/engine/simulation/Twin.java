@@ -65,7 +65,9 @@ final class Twin {
             transcript.wrote(name, outcome(reply, shown));
             return reply.value();
         };
-        retries.add(() -> send.apply("again " + what));
+        retries.add(() -> {
+            var _ = send.apply("again " + what);
+        });
         return send.apply(what);
     }
 

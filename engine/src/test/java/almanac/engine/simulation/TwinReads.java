@@ -37,7 +37,6 @@ final class TwinReads {
     private final Twin twin;
     private final Dice dice;
     private final List<String> keys;
-    private Base base = Base.NONE;
 
     /** The last at which the table was there. */
     long version;
@@ -194,10 +193,10 @@ final class TwinReads {
     private void tally(Base now) {
         if (!now.file().differences().isEmpty()) {
             twin.client.tally.merge("differences", 1, Integer::sum);
-        } else if (now.version() == base.version() && !base.file().differences().isEmpty()) {
+        }
+        if (now.foldedAt() > 0) {
             twin.client.tally.merge("folds", 1, Integer::sum);
         }
-        base = now;
     }
 
     private List<String> asked() {
