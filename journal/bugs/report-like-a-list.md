@@ -1,7 +1,7 @@
 # A report that looks just like a list is read as one
 
 Names: report-like-a-list
-State: open
+State: fixed
 
 ## Who found it
 
@@ -23,7 +23,10 @@ The first 32 rows of each are also the top of a sound list of one column.
 
 ## Fix
 
-None. Doubting the first two was tried, and refused 212 of 825 sound lists that the last release took. The third is the very same text as a list with a blank line.
+Such a file is still read as a list, but it loses no line in silence: a line like its header or an underline is refused, and the command line and the page show the new table's one column.
+See [the lines that look like a header](rows-that-look-like-a-header.md).
+
+Doubting the first two forms was tried, and refused 212 of 825 sound lists that the last release took. The third is the very same text as a list with a blank line.
 
 ## Cost
 
@@ -31,4 +34,4 @@ None.
 
 ## Test
 
-`CsvLayoutsTest.titleOfAReportThatLooksLikeAListIsInDoubt`, which is expected to fail.
+`CsvLayoutsTest.reportThatLooksLikeAListIsReadAsOneAndLosesNoLine`, which replaces two expected failures that wanted these files refused.

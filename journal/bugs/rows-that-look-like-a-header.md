@@ -1,7 +1,7 @@
 # Rows that look like a header, a repeated header or an underline are left out
 
-Names: files-known-15
-State: open
+Names: rows-that-look-like-a-header, files-known-15
+State: fixed
 
 ## Who found it
 
@@ -17,12 +17,16 @@ The same bytes are an ordinary file with a header, joined shards, or a database'
 
 ## Fix
 
-None. The argument holds: no reader can tell them apart, and refusing would refuse every file of one column, and the shards and reports that the docs accept. `columns=`, `report_lines=keep` and `trim=true` settle each.
+No reader can tell them apart, so nothing is left out in silence. An upload's reply has `skipped_lines`, with each line's number and reason, and the command line and the page show them with a new table's columns.
+In a file of one column, where such a line is most likely a row, the file is refused, naming `report_lines`.
+
+A first line of plain words is still the header. That is a limit, and `columns=` settles it.
 
 ## Cost
 
-None.
+A report of one column needs `report_lines=skip`.
 
 ## Test
 
-`CsvLayoutsTest.fileOfThreeRowsKeepsThemAll`, expected to fail.
+`LeftOutLinesTest.everySkippedLineIsTold`, `RealFilesTest.everyWayInTellsTheSkippedLines` and `UploadTest.skippedLinesHaveTheFilesOwnNumbersHoweverItIsSent`.
+They replace an expected failure that wanted such lines kept, which would misread joined shards and reports.
