@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A client of one cluster. Share one between all threads: it reads its own writes, and its reads of a table never go back.
  *
  * <p>Calls block. They fail with {@link RefusedException} (nothing was written), {@link OutcomeUnknownException} (a write
- * may have been saved) or {@link UnavailableException} (a read got no answer).
+ * may have been saved) or {@link UnavailableException} (a read got no answer). {@link Outcome} gives a write's end as a value.
  *
  * <pre>{@code
  * Almanac almanac = Almanac.connect("http://127.0.0.1:7410", token);
@@ -241,6 +241,11 @@ public final class Almanac implements AutoCloseable {
     /** Only the tables whose nodes have changed after an earlier reply's {@code revision}, or with 0 all. */
     Placement placementSince(long revision) {
         return new Placement(transport.json(Call.get("/v1/placement").option("since", revision), "nodes"));
+    }
+
+    /** Which cluster this is, whatever its addresses. Any token may ask. */
+    public ClusterInfo cluster() {
+        return new ClusterInfo(transport.json(Call.get("/v1/whoami"), "access"));
     }
 
     /** Nodes, disks, lag and running workflows. Needs the admin token. */

@@ -32,7 +32,6 @@ final class Call {
     private @Nullable String expected;
     private @Nullable String madeKey;
     private boolean lengthy;
-    private boolean packed;
     private boolean streamed;
 
     private Call(String method, String path) {
@@ -128,12 +127,6 @@ final class Call {
         return lengthy();
     }
 
-    /** Marks a call whose body this library packs with zstd, so that it is known to unzip. */
-    Call packed() {
-        packed = true;
-        return header("Content-Encoding", "zstd");
-    }
-
     /** Marks an edit of a table's rows, which is best sent to the table's committer. */
     Call editing(TableName table) {
         edited = table;
@@ -205,10 +198,6 @@ final class Call {
 
     boolean isLengthy() {
         return lengthy;
-    }
-
-    boolean isPacked() {
-        return packed;
     }
 
     boolean isStreamed() {

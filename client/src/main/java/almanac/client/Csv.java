@@ -73,7 +73,19 @@ public final class Csv {
         });
     }
 
-    /** @param opener gives a new stream of the same bytes for each attempt */
+    /**
+     * What a command writes to its standard output. It is run for each attempt, and unless it exits with 0 the call fails with
+     * {@code file_unreadable}.
+     */
+    public static Csv ofOutput(ProcessBuilder command) {
+        return of(() -> new CommandOutput(command));
+    }
+
+    /**
+     * A stream that ends early without an exception passes for a whole file, so use {@link #ofOutput} for a process.
+     *
+     * @param opener gives a new stream of the same bytes for each attempt
+     */
     public static Csv of(Supplier<? extends InputStream> opener) {
         return from(new StreamContent(opener)::forNextCall);
     }
@@ -114,10 +126,8 @@ public final class Csv {
                 && !type.equals(PARQUET)
                 && (content.length() < 0 || content.length() > Content.PIECE_BYTES);
         content.crc32c().ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
-        if (packs) {
-            call.packed();
-        } else if (!encoding.isEmpty()) {
-            call.header("Content-Encoding", encoding);
+        if (packs || !encoding.isEmpty()) {
+            call.header("Content-Encoding", packs ? "zstd" : encoding);
         }
         Content sent = packs ? new PackedContent(content, packing, progress) : content;
         LongConsumer ofSent = packs ? position -> {} : progress;

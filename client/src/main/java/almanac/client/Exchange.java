@@ -236,7 +236,7 @@ final class Exchange {
             return null;
         }
         if (response.isRefusal()) {
-            throw refusal(response);
+            throw refusal(response.problem(), hasUnsettledAttempt());
         }
         if (response.problem().code().equals("node_too_small")) {
             lookForLargerNode(attempt.node(), response.problem());
@@ -274,8 +274,7 @@ final class Exchange {
         Payload file = call.payload();
         Problem flaw = file == null ? null : file.flaw();
         if (file != null && flaw != null) {
-            last = flaw;
-            throw file.wasSentWhole() ? giveUp() : new RefusedException(flaw);
+            throw refusal(flaw, file.wasSentWhole());
         }
     }
 
@@ -299,25 +298,19 @@ final class Exchange {
                 || response.json().at("/error/broken_body").asBoolean(false);
     }
 
-    /**
-     * Damage from the way says nothing of the idempotency key's outcome, which an earlier call may have given it. Only zstd
-     * that the caller made can be broken of itself, and is taken to be so when it fails again.
-     */
+    /** Damage from the way says nothing of the idempotency key's outcome, which an earlier call may have given it. */
     private void sendBrokenBodyAgain(Problem problem) {
         retryAfter(problem, 0);
         if (wasDamaged) {
-            boolean isFaultOfFile = problem.code().equals("invalid_csv") && !call.isPacked();
-            throw isFaultOfFile && !hasUnsettledAttempt() ? new RefusedException(problem) : giveUp();
+            throw giveUp();
         }
         wasDamaged = true;
     }
 
-    /** The refusal of a token is not the idempotency key's outcome, so it says nothing of an earlier attempt. */
-    private AlmanacClientException refusal(Response response) {
-        Problem problem = response.problem();
+    private AlmanacClientException refusal(Problem problem, boolean isRetry) {
         last = problem;
-        boolean beforeKey = problem.status() == 401 || problem.status() == 403;
-        return beforeKey && hasUnsettledAttempt() ? giveUp() : new RefusedException(problem);
+        RefusedException refused = new RefusedException(problem);
+        return Outcome.ofFailure(refused, isRetry) instanceof Outcome.Refused ? refused : giveUp();
     }
 
     /** Whether another attempt at this write may have been saved, or may be yet. */

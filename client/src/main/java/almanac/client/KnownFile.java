@@ -32,7 +32,11 @@ record KnownFile(String head, String digest) {
      */
     static Optional<UploadResult> replace(
             Transport transport, String tablePath, Iterator<Csv> parts, UploadOptions options) {
-        Call call = options.applyTo(Call.write("POST", tablePath + "/replace"));
+        return commit(transport, tablePath, parts, options.applyTo(Call.write("POST", tablePath + "/replace")));
+    }
+
+    /** As {@link #replace}, by any call that takes {@code same_as}. */
+    static Optional<UploadResult> commit(Transport transport, String tablePath, Iterator<Csv> parts, Call call) {
         Optional<KnownFile> known = ask(transport, tablePath, call);
         if (known.isEmpty()) {
             return Optional.empty();

@@ -17,7 +17,7 @@ final class Payload implements BodyPublisher {
     private final Content content;
     private final LongConsumer progress;
     private volatile @Nullable Sending latest;
-    private volatile Content.@Nullable ChangedException change;
+    private volatile @Nullable IOException flaw;
     private volatile boolean sentWhole;
 
     Payload(Content content, LongConsumer progress) {
@@ -53,7 +53,7 @@ final class Payload implements BodyPublisher {
     /** Why no attempt can send the content any more, if that is so. */
     @Nullable
     Problem flaw() {
-        IOException found = change;
+        IOException found = flaw;
         return found == null ? null : problemOf(found);
     }
 
@@ -127,8 +127,8 @@ final class Payload implements BodyPublisher {
                 position += piece == null ? 0 : piece.remaining();
                 progress.accept(position);
             } catch (IOException | RuntimeException | Error failure) {
-                if (failure instanceof Content.ChangedException changed) {
-                    change = changed;
+                if (failure instanceof Content.ChangedException || failure instanceof CommandOutput.FailedException) {
+                    flaw = (IOException) failure;
                 }
                 over = true;
                 subscriber.onError(failure);

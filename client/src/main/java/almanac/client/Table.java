@@ -198,11 +198,12 @@ public final class Table {
 
     /**
      * Commits a file without sending it, if the table's last file had these very parts, uncompressed, and was read with the
-     * same options. Otherwise nothing is written. {@link #replace} tries this by itself for a large file.
+     * same options. Otherwise nothing is written. {@link #replace} tries this by itself for a large file. To send the
+     * parts otherwise, prefer {@link Upload#commitIfSame}, which leaves both ways one base and one outcome.
      */
     public Optional<UploadResult> replaceIfSame(Iterator<Csv> parts, UploadOptions options) {
         UploadOptions keyed = options.keyed(this::newIdempotencyKey);
-        return options.declaresBase() || KnownFile.fixBase(transport, path + "/replace", keyed)
+        return KnownFile.fixBase(transport, path + "/replace", keyed)
                 ? KnownFile.replace(transport, path, parts, keyed)
                 : KnownFile.retry(transport, path, parts, keyed);
     }
@@ -350,6 +351,10 @@ public final class Table {
     /** The snapshot, its files and the state of each copy. Needs the admin token. */
     public JsonTree inspect() {
         return transport.json(Call.get(path + "/inspect").lengthy(), "layers");
+    }
+
+    String path() {
+        return path;
     }
 
     Commit commit(Call call) {

@@ -1,6 +1,8 @@
 package almanac.client;
 
+import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A handle on an upload. Thread-safe: send parts from as many threads as you like. */
@@ -36,6 +38,22 @@ public final class Upload {
     /** Returns as soon as the commit is accepted. The upload then ends without the client; see {@link #await}. */
     public void startCommit(int parts) {
         transport.json(commitCall(parts).option("wait", false), "upload");
+    }
+
+    /**
+     * Commits without sending the parts, if the table's last file had these very parts, uncompressed, and was read with the
+     * same options. Otherwise nothing is written, and the upload stays open for them.
+     */
+    public Optional<UploadResult> commitIfSame(Iterator<Csv> parts) {
+        try {
+            return KnownFile.commit(transport, table.path(), parts, Call.write("POST", path + "/commit"));
+        } catch (RefusedException refused) {
+            // During a rolling upgrade, the builder may not take the digest yet.
+            if (!refused.code().equals("unknown_option")) {
+                throw refused;
+            }
+            return Optional.empty();
+        }
     }
 
     private Call commitCall(int parts) {

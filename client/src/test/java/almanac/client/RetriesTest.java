@@ -2,12 +2,10 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.client.FakeHttpNode.Answer;
 import almanac.client.FakeHttpNode.Request;
-import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -214,7 +212,6 @@ class RetriesTest {
     void retryThatCannotBeUnzippedLeavesTheOutcomeUnknown() {
         Table table = answering(PATIENT, Answer.HANG_UP, brokenBody("invalid_csv"));
         assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
-        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
     }
 
     @Test
@@ -241,18 +238,33 @@ class RetriesTest {
     }
 
     @Test
-    void callersZstdIsRefusedOnceItHasFailedTwice() {
-        Table table = answering(PATIENT, brokenBody("invalid_csv"));
-        assertThatThrownBy(() -> table.replace(ZIPPED, SECOND_RUN)).isInstanceOf(RefusedException.class);
-        assertThat(requests).hasSize(2);
+    void callersZstdThatIsDamagedTwiceIsNotCalledRefused() {
+        assertUnknownAfterTwo(brokenBody("invalid_csv"), ZIPPED);
     }
 
     @Test
-    @KnownBug("zstd-damaged-twice")
-    void callersZstdThatIsDamagedTwiceIsNotCalledRefused() {
-        Table table = answering(PATIENT, brokenBody("invalid_csv"), brokenBody("invalid_csv"), SAVED);
-        assertThat(catchThrowable(() -> table.replace(ZIPPED, SECOND_RUN)) instanceof RefusedException)
-                .isFalse();
+    void onlyARecordedRefusalIsTheOutcomeOfARetry() {
+        Answer denied = Answer.error(401, "unauthorized");
+        Table table = answering(
+                PATIENT, denied, denied, Answer.error(404, "tenant_not_found"), Answer.error(409, "conflict"), SAVED);
+        assertThat(Outcome.of(() -> table.delete("a"))).isInstanceOf(Outcome.Refused.class);
+        assertThat(Outcome.ofRetry(() -> table.delete("a"))).isInstanceOf(Outcome.Unknown.class);
+        assertThat(Outcome.ofRetry(() -> table.delete("a"))).isInstanceOf(Outcome.Unknown.class);
+        assertThat(Outcome.ofRetry(() -> table.delete("a"))).isInstanceOf(Outcome.Refused.class);
+        assertThat(Outcome.ofRetry(() -> table.delete("a"))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void outputOfACommandIsAFileOnlyIfTheCommandEndsWell() {
+        Table table = answering(PATIENT, SAVED);
+        Csv cut = Csv.ofOutput(new ProcessBuilder("sh", "-c", "printf 'k\\na\\n'; kill -9 $$"));
+        assertThatThrownBy(() -> table.replace(cut))
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("137");
+        assertThat(requests).isEmpty();
+
+        table.replace(Csv.ofOutput(new ProcessBuilder("printf", "k\na\n")));
+        assertThat(requests).hasSize(1);
     }
 
     private void assertUnknownAfterTwo(Answer damaged, Csv file) {

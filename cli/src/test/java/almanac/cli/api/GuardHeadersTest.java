@@ -105,6 +105,24 @@ class GuardHeadersTest extends ApiContract {
     }
 
     @Test
+    void digestTellsZstdThatWasDamagedOnItsWayFromABrokenFile() {
+        byte[] zipped = Zstd.compress(manyRows(200_000).getBytes(UTF_8));
+        byte[] atStart = zipped.clone();
+        atStart[0] ^= 1;
+        for (byte[] damaged : List.of(atStart, Arrays.copyOf(zipped, zipped.length - 1))) {
+            Http zstd = http.with("Idempotency-Key", "zstd" + damaged.length).with("Content-Encoding", "zstd");
+            zstd.with("Content-Digest", crc32c(zipped))
+                    .send("POST", table + "/replace", damaged)
+                    .fails(400, "digest_mismatch");
+
+            Http.Reply broken = zstd.with("Content-Digest", crc32c(damaged)).send("POST", table + "/replace", damaged);
+
+            broken.fails(400, "invalid_csv");
+            assertThat(broken.json().path("error").has("broken_body")).isFalse();
+        }
+    }
+
+    @Test
     void noOtherFileTakesTheRefusalOfOneThatCannotBeUnzipped() throws IOException {
         byte[] whole = gzip(manyRows(6000).replaceFirst("price", "prize").getBytes(UTF_8), 1);
         byte[] cut = Arrays.copyOf(whole, whole.length - 9);

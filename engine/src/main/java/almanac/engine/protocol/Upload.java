@@ -87,6 +87,11 @@ public record Upload(
             return new Progress(State.OPEN, builder, 0, 0, List.of(), null);
         }
 
+        /** Never stored: the upload is open until the swap that ends it. */
+        public static Progress repeating(String builder, String committedBy) {
+            return new Progress(State.OPEN, builder, 0, 0, List.of(), committedBy);
+        }
+
         public static Progress frozen(String builder, int parts, String committedBy) {
             return new Progress(State.BUILDING, builder, 0, parts, List.of(), committedBy);
         }

@@ -16,6 +16,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
@@ -44,6 +45,8 @@ public final class PartUploads {
     private record Put(long upload, int part) {}
 
     private record Finish(long upload, int parts) {}
+
+    private record Repeat(long upload, String digest) {}
 
     private record Abort(long aborted) {}
 
@@ -202,6 +205,54 @@ public final class PartUploads {
     public UploadResult commitAndWait(TableName table, Caller caller, long id, int parts) {
         Outcome.Ended end = accept(table, caller, id, parts);
         return end != null ? end.orThrow() : awaitResult(table, id);
+    }
+
+    /**
+     * Commits an upload that has no parts as the table's last file, if that has this digest. Otherwise the upload stays open
+     * for its parts, so it has one base and one outcome whichever way it ends.
+     */
+    public UploadResult commitSame(TableName table, Caller caller, long id, String digest, Encoding encoding) {
+        Request request = Request.of(caller, new Repeat(id, digest), encoding);
+        Outcome outcome = keyed.earlier(table, request);
+        if (outcome == null) {
+            Outcome.Ended end = log.record(table, id).value() == null
+                    ? log.end(table, id)
+                    : log.inSlot(table, () -> repeat(openRecord(table, id), caller, digest, encoding));
+            outcome = keyed.once(table, request, _ -> end.withoutReport());
+        }
+        Outcome.Ended end = lastWord((Outcome.Ended) outcome);
+        if (end.result() != null && !digest.equals(end.digest())) {
+            throw ErrorCode.UPLOAD_CLOSED.because("The upload has ended with its parts, or with another digest.");
+        }
+        return end.orThrow();
+    }
+
+    private Outcome.Ended repeat(Versioned<Upload> record, Caller caller, String digest, Encoding encoding) {
+        Upload upload = record.get().at(Upload.Progress.repeating(node.id(), caller.token()));
+        if (!Part.all(node.catalog(), upload.id()).isEmpty()) {
+            throw ErrorCode.FILE_UNKNOWN.because("The upload has parts already. Send the rest, and commit them.");
+        }
+        // Before the attempt, whose refusal would end the upload.
+        LastFiles.Known file = new LastFiles(node).prove(upload, checkedTable(record), digest, encoding);
+        log.checkRoom(upload.table());
+        Outcome outcome =
+                log.run(new Versioned<>(Upload.FAMILY, record.name(), record.generation(), upload), workflow -> {
+                    try {
+                        workflow.setDigest(digest);
+                        return workflow.stageAndCommit(workflow.repeat(file), List.of());
+                    } catch (AlmanacException e) {
+                        if (!e.code().isRefusal()) {
+                            throw e;
+                        }
+                        return workflow.fail(e.problem());
+                    } catch (MissingObjectException _) {
+                        throw Upload.overtaken();
+                    }
+                });
+        if (outcome instanceof Outcome.Ended end) {
+            return end;
+        }
+        throw Upload.overtaken();
     }
 
     /** Aborts an upload unless it has ended, and returns its end. */

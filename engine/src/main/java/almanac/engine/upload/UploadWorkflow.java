@@ -91,8 +91,11 @@ final class UploadWorkflow {
         this.workshop = workshop;
         this.upload = record.get();
         this.guard = record.unchanged();
-        this.objects = new ObjectWriter(node, upload.id(), upload.progress().epoch())
-                .labelled(new Label(upload.table(), record.generation()));
+        // While it is open, an upload in parts has no epoch, and several requests may try to commit it by its digest.
+        ObjectWriter writer = upload.resumable() && upload.progress().state() == Upload.State.OPEN
+                ? ObjectWriter.atRandom(node, upload.id())
+                : new ObjectWriter(node, upload.id(), upload.progress().epoch());
+        this.objects = writer.labelled(new Label(upload.table(), record.generation()));
         this.arrivals = arrivals;
         this.staging = arrivals.staging;
         this.next = new NextFile(node, workshop, upload, arrivals, objects, this::checkedTable);
@@ -155,8 +158,12 @@ final class UploadWorkflow {
 
     /** In place of a file that was not sent, since it has the digest of the table's last one. */
     Replacement repeat(String fileDigest, Encoding encoding) {
+        return repeat(new LastFiles(node).prove(upload, checkedTable(), fileDigest, encoding));
+    }
+
+    Replacement repeat(LastFiles.Known proven) {
         Table table = checkedTable();
-        known = new LastFiles(node).prove(upload, table, fileDigest, encoding);
+        known = proven;
         return Replacement.of(table.schema(), List.of(), table.base().file())
                 .unchanged()
                 .skipping(known.skipped());

@@ -4,8 +4,10 @@ import static almanac.server.http.Reply.fields;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Grant.Access;
 import almanac.engine.tenant.Token;
@@ -56,7 +58,7 @@ final class AccessRoutes {
                         Route.TENANT + "/tokens/{id}",
                         exchange -> revoke(exchange, exchange.tenant())),
                 admin(HttpMethod.DELETE, "/v1/tokens/{id}", exchange -> revoke(exchange, null)),
-                Route.of(HttpMethod.GET, "/v1/whoami", Route.Guard.ANY_TOKEN, AccessRoutes::whoAmI));
+                Route.of(HttpMethod.GET, "/v1/whoami", Route.Guard.ANY_TOKEN, this::whoAmI));
     }
 
     private static Route admin(HttpMethod method, String path, Function<Exchange, CompletableFuture<Reply>> handler) {
@@ -165,9 +167,15 @@ final class AccessRoutes {
                 Reply::json));
     }
 
-    private static CompletableFuture<Reply> whoAmI(Exchange exchange) {
+    private CompletableFuture<Reply> whoAmI(Exchange exchange) {
         Grant grant = exchange.grant();
-        return completedFuture(
-                Reply.json(fields("token", grant.token(), "tenant", grant.tenant(), "access", accessOf(grant))));
+        Identity identity = engine.node().catalog().get(Identity.FAMILY, "");
+        if (identity == null) {
+            throw ErrorCode.UNAVAILABLE.because("This node is starting. Try again.");
+        }
+        Map<String, Object> reply = fields("token", grant.token(), "tenant", grant.tenant(), "access", accessOf(grant));
+        reply.putAll(fields("cluster", identity.cluster(), "line", identity.line()));
+        reply.put("idempotency_seconds", engine.node().settings().idempotencyMillis() / 1000);
+        return completedFuture(Reply.json(reply));
     }
 }

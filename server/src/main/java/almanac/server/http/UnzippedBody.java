@@ -1,6 +1,7 @@
 package almanac.server.http;
 
 import almanac.engine.admit.Budget;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import almanac.readers.csv.CsvFault;
@@ -88,11 +89,36 @@ final class UnzippedBody implements Body, AutoCloseable {
                         piece.completeExceptionally(failure);
                     }
                 });
+            } catch (CsvFault fault) {
+                if (zipped.isChecked()) {
+                    failAtDigest(piece, fault.locate(part, 1), 0, input != null && input.length == 0);
+                } else {
+                    piece.completeExceptionally(fault.locate(part, 1).with("broken_body", true));
+                }
             } catch (RuntimeException | Error e) {
-                piece.completeExceptionally(
-                        e instanceof CsvFault fault ? fault.locate(part, 1).with("broken_body", true) : e);
+                piece.completeExceptionally(e);
             }
         });
+    }
+
+    /** The file is to blame only if the body has its digest. If it was damaged on its way, its end says that instead. */
+    private void failAtDigest(
+            CompletableFuture<byte[]> piece, AlmanacException flaw, long skippedBytes, boolean isAtEnd) {
+        if (isAtEnd) {
+            piece.completeExceptionally(flaw);
+            return;
+        }
+        var _ = zipped.next()
+                .thenAcceptAsync(
+                        more -> {
+                            Limits.checkUpload(/* rows= */ 0, skippedBytes + more.length);
+                            failAtDigest(piece, flaw, skippedBytes + more.length, more.length == 0);
+                        },
+                        workers)
+                .exceptionally(failure -> {
+                    piece.completeExceptionally(failure);
+                    return null;
+                });
     }
 
     private synchronized byte[] unzip(byte @Nullable [] input) {

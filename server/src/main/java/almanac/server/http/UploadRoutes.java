@@ -93,7 +93,7 @@ final class UploadRoutes {
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
                         Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
-                                .taking("wait"),
+                                .taking("wait", "same_as"),
                         Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
                         Route.of(HttpMethod.DELETE, UPLOAD, Route.Guard.WRITE, this::abort),
                         Route.of(HttpMethod.GET, UPLOAD + "/edits", Route.Guard.READ, this::edits)
@@ -179,6 +179,15 @@ final class UploadRoutes {
         TableName table = exchange.table();
         long upload = id(exchange);
         boolean wait = exchange.options().flag("wait", true);
+        String sameAs = exchange.options().text("same_as");
+        if (sameAs != null) {
+            if (!wait) {
+                throw ErrorCode.INVALID_REQUEST.because("A commit with same_as always waits. Leave out wait=false.");
+            }
+            Encoding encoding = CsvRequest.encoding(exchange);
+            return exchange.withoutFields(() -> result(
+                    exchange, () -> builder().parts().commitSame(table, exchange.caller(), upload, sameAs, encoding)));
+        }
         return exchange.withFields(List.of("parts"), body -> {
             int parts = (int) body.requiredNumber("parts", 1, Limits.UPLOAD_PARTS);
             Supplier<Long> accept = () -> {
