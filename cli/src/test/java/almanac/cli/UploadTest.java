@@ -7,24 +7,19 @@ import almanac.cli.Installation.Running;
 import almanac.cli.terminal.Exit;
 import almanac.client.Csv;
 import almanac.client.Table;
-import almanac.client.UploadOptions;
-import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -262,35 +257,6 @@ class UploadTest {
     }
 
     @Test
-    void commitByDigestCountsOnlyUntilTheTableIsReplaced() throws Exception {
-        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
-            String upload = inTwoParts(valve, "outdated");
-            almanac.ok(upload);
-            killAt(valve, "DELETE /", upload);
-            cluster.client()
-                    .table("acme/outdated")
-                    .replace(Csv.of("sku,note\nk1,other\n"), UploadOptions.DEFAULT.allowShrink(true));
-
-            assertThat(almanac.ok(upload).err()).contains("had committed this file as version 2");
-        }
-    }
-
-    @Test
-    void rerunOfACommittedUploadKeepsALaterMerge() throws Exception {
-        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
-            String upload = inTwoParts(valve, "merged-since");
-            almanac.ok(upload);
-            killAt(valve, "DELETE /", upload);
-            Table table = cluster.client().table("acme/merged-since");
-            table.merge(Csv.of("sku,note\nk1,merged\n"));
-            table.patch("k2", Map.of("note", "later"));
-
-            assertThat(almanac.ok(upload).json().required("version").asLong()).isEqualTo(2);
-            assertThat(table.info().version()).isEqualTo(4);
-        }
-    }
-
-    @Test
     void everyRunAtAFullQuotaIsRefused() throws Exception {
         almanac.ok("tenant create full");
         almanac.ok("tenant limits full --set tables=1");
@@ -359,6 +325,7 @@ class UploadTest {
             Files.setLastModifiedTime(almanac.home().resolve("lib/almanac-cli.jar"), FileTime.fromMillis(0));
 
             valve.open();
+            assertThat(almanac.run(upload).expect(Exit.REFUSED).out()).contains("another build");
             assertThat(almanac.ok(upload).json().required("rows").asLong()).isEqualTo(ROWS);
             assertThat(valve.parts()).contains(1, 2, 3, 4, 5);
         }
@@ -373,39 +340,9 @@ class UploadTest {
             Files.setLastModifiedTime(almanac.write("lib/almanac-server.jar", "two"), FileTime.fromMillis(0));
 
             valve.open();
+            assertThat(almanac.run(upload).expect(Exit.REFUSED).out()).contains("another build");
             assertThat(almanac.ok(upload).json().required("rows").asLong()).isEqualTo(ROWS);
             assertThat(valve.parts()).contains(1, 2, 3, 4, 5);
-        }
-    }
-
-    @Test
-    void anInterruptedRunsCommitCountsOnlyUntilTheTableIsReplaced() throws Exception {
-        almanac.write("stale.csv", FILE);
-        Table table = cluster.client().table("acme/stale");
-        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
-            String upload = interrupt(valve, "acme/stale stale.csv");
-            valve.open();
-            // With its bookmark put back, a run that ended is as one that was killed after its commit.
-            Map<Path, String> bookmarks = new HashMap<>();
-            try (Stream<Path> files = Files.list(almanac.home().resolve("state/almanac/uploads-1"))) {
-                for (Path bookmark : files.toList()) {
-                    bookmarks.put(bookmark, Files.readString(bookmark));
-                }
-            }
-            Callable<Long> again = () -> {
-                for (Map.Entry<Path, String> bookmark : bookmarks.entrySet()) {
-                    Files.writeString(bookmark.getKey(), bookmark.getValue());
-                }
-                return almanac.ok(upload).json().required("version").asLong();
-            };
-            assertThat(again.call()).isEqualTo(1);
-            table.delete("k0");
-            assertThat(again.call()).isEqualTo(1);
-            table.replace(Csv.of("sku,note\nk1,wrong\n"), UploadOptions.DEFAULT.allowShrink(true));
-            assertThat(again.call()).isEqualTo(4);
-            table.drop();
-            assertThat(again.call()).isEqualTo(6);
-            assertThat(table.get("k1").row()).contains(Map.of("sku", "k1", "note", NOTE));
         }
     }
 
@@ -451,7 +388,7 @@ class UploadTest {
                 name + ".rows",
                 options.contains("jsonl") ? "{\"sku\":\"k1\",\"note\":\"file\"}\n" : "sku,note\nk1,file\n");
         Running upload = almanac.start(
-                "upload acme/%s - --on-clash file %s < <(until [ -e %s.go ]; do sleep 0.05; done; cat %s.rows)"
+                "upload acme/%s - --whole --on-clash file %s < <(until [ -e %s.go ]; do sleep 0.05; done; cat %s.rows)"
                         .formatted(name, options, name, name));
         try {
             Installation.await("the command reads its pipe", () -> isReading(upload));
@@ -472,12 +409,28 @@ class UploadTest {
     }
 
     @Test
-    @KnownBug("clients-12, siblings-6")
     void aPipeWhoseWriterDiesAtALinesEndChangesNothing() throws Exception {
         Table table = cluster.client().table("acme/dying");
         table.replace(Csv.of("sku\na\nb\nc\n"));
-        almanac.run("upload acme/dying - < <(printf 'sku\\na\\nb\\n'; exit 137)");
+        almanac.write("dying.csv", "sku\na\nb\n");
+        assertThat(almanac.run("upload acme/dying - < <(cat dying.csv; exit 137)")
+                        .expect(Exit.USAGE)
+                        .err())
+                .contains("--from", "--expect-rows", "--whole");
+        almanac.run("upload acme/dying <(cat dying.csv; exit 137) --as-edits --base 1")
+                .expect(Exit.USAGE);
+        almanac.run("upload acme/dying <(cat dying.csv; exit 137) --expect-rows 3")
+                .expect(Exit.REFUSED);
+        for (String way : List.of("", " --idempotency-key dying")) {
+            assertThat(almanac.run("upload acme/dying --from '(cat dying.csv; exit 137) | gzip'" + way)
+                            .expect(Exit.FAILED)
+                            .err())
+                    .contains("exited with 137");
+        }
         assertThat(table.info().version()).isEqualTo(1);
+
+        almanac.ok("upload acme/dying --from 'cat dying.csv | gzip'");
+        assertThat(table.get("c", 2).row()).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.cli.upload.ExportSources;
+import almanac.client.AlmanacClientException;
 import almanac.client.Export;
 import almanac.client.Table;
 import almanac.engine.core.FileFormat;
@@ -98,8 +99,8 @@ public final class ExportCommand extends TableCommand {
 
     private void note(Table table, Export export) {
         try {
-            new ExportSources(connection.nodes(), table.name(), export.version()).note();
-        } catch (IOException _) {
+            new ExportSources(cluster().id(), table.name(), export.version()).note();
+        } catch (IOException | AlmanacClientException _) {
             // Without the note, an upload still judges the file by its rows.
         }
     }

@@ -15,7 +15,7 @@ public abstract class ClientCommand implements Callable<Integer> {
     protected abstract Exit run(Almanac almanac) throws Exception;
 
     @Override
-    public final Integer call() throws Exception {
+    public Integer call() throws Exception {
         return run(connection.open()).code();
     }
 }

@@ -1,7 +1,7 @@
 package almanac.cli.terminal;
 
 import almanac.client.AlmanacClientException;
-import almanac.client.OutcomeUnknownException;
+import almanac.client.Outcome;
 import almanac.client.RefusedException;
 import almanac.client.UnavailableException;
 
@@ -15,7 +15,7 @@ public enum Exit {
     REFUSED(5, "Refused for another reason, such as a broken file. Nothing was written."),
     DENIED(6, "The token is missing, wrong or not allowed to do this."),
     UNAVAILABLE(7, "The cluster did not answer. Nothing was written."),
-    OUTCOME_UNKNOWN(8, "The write may be saved or not. Run it again with the same idempotency key.");
+    OUTCOME_UNKNOWN(8, "The write may be saved or not. The message says how to settle it.");
 
     private final int code;
     private final String meaning;
@@ -33,17 +33,37 @@ public enum Exit {
         return meaning;
     }
 
+    /** Whether it promises that nothing was written. */
+    public boolean saysUnwritten() {
+        return this == CONFLICT || this == REFUSED || this == UNAVAILABLE;
+    }
+
+    /** For a read, or a write that is the first under its key. */
     public static Exit of(AlmanacClientException failure) {
-        return switch (failure) {
-            case OutcomeUnknownException _ -> OUTCOME_UNKNOWN;
-            case UnavailableException _ -> UNAVAILABLE;
-            // By code, since the refusal of an upload that was polled comes with no status.
-            case RefusedException refused ->
-                switch (refused.code()) {
-                    case "unauthorized", "forbidden" -> DENIED;
-                    case "conflict", "row_changed", "table_exists", "schema_mismatch", "too_few_rows" -> CONFLICT;
-                    default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
-                };
+        return failure instanceof UnavailableException
+                ? UNAVAILABLE
+                : of(Outcome.ofFailure(failure, /* isRetry= */ false));
+    }
+
+    /** An open outcome keeps the code of a wrong token or a missing tenant, since those promise nothing. */
+    public static Exit of(Outcome<?> outcome) {
+        return switch (outcome) {
+            case Outcome.Committed<?> _ -> OK;
+            case Outcome.Refused<?> refused -> ofRefusal(refused.cause());
+            case Outcome.Unknown<?> unknown ->
+                unknown.cause() instanceof RefusedException refused
+                                && !ofRefusal(refused).saysUnwritten()
+                        ? ofRefusal(refused)
+                        : OUTCOME_UNKNOWN;
+        };
+    }
+
+    /** By code, since the refusal of an upload that was polled comes with no status. */
+    private static Exit ofRefusal(RefusedException refused) {
+        return switch (refused.code()) {
+            case "unauthorized", "forbidden" -> DENIED;
+            case "conflict", "row_changed", "table_exists", "schema_mismatch", "too_few_rows" -> CONFLICT;
+            default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
         };
     }
 }

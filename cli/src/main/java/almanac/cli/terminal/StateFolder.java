@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -17,6 +18,10 @@ public record StateFolder(Path folder, Duration lifetime) {
         String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
         Path home = state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(state);
         return new StateFolder(home.resolve("almanac", kind), lifetime);
+    }
+
+    public static StateFolder lasting(String kind) {
+        return of(kind, ChronoUnit.MILLENNIA.getDuration());
     }
 
     /** Any text can be a subject. */

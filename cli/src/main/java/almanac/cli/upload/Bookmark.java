@@ -1,66 +1,246 @@
 package almanac.cli.upload;
 
-import almanac.cli.terminal.StateFolder;
-import java.io.File;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.client.ClusterInfo;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.zip.CRC32C;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the idempotency key of an unfinished upload. That is all a later run needs: the key leads to the same upload,
- * and the cluster knows which parts it has.
+ * Gives all runs of one command one idempotency key, until one of them has told its user the key's outcome. The key is saved
+ * before it is sent. It is all that a later run needs, since the cluster keeps the base, the parts and the outcome under it.
  */
-record Bookmark(Path file) {
-    /** The cluster aborts an upload long before this. */
-    private static final StateFolder STATE = StateFolder.of("uploads-1", Duration.ofDays(7));
-
-    /** @param request everything that must be the same for the earlier parts to count */
-    static Bookmark of(String request) throws IOException {
-        return new Bookmark(STATE.fileFor(request + build()));
+final class Bookmark {
+    enum Use {
+        /** Takes the key of an unsettled run of the same command, if there is one. */
+        CARRY_ON,
+        RESTART,
+        /** The user holds the key, and may have sent it before. It is saved only so that it supersedes others. */
+        GIVEN_KEY,
+        /** A dry run has no outcome to keep. */
+        NONE
     }
 
-    /** For a request that is known by its key alone. */
-    static Bookmark ofKey(String key) {
-        return new Bookmark(STATE.fileFor(key));
+    private final UnsettledFile file;
+    private final ClusterInfo cluster;
+    private final Use use;
+    private final Output output;
+    private final String build = Fingerprints.ofBuild();
+    private Unsettled upload;
+
+    /** Earlier runs with these options, of which only the content can tell whether this is a rerun. */
+    private List<Unsettled> lookalikes = List.of();
+
+    private boolean isRerun;
+    private boolean isSaved = true;
+
+    Bookmark(UnsettledFile file, ClusterInfo cluster, Unsettled.Command command, String newKey, Use use, Output output)
+            throws IOException {
+        this.file = file;
+        this.cluster = cluster;
+        this.use = use;
+        this.output = output;
+        long windowSeconds = cluster.idempotencyWindow().toSeconds();
+        this.upload = new Unsettled(
+                newKey, cluster.id(), cluster.line(), System.currentTimeMillis(), windowSeconds, build, command, null);
     }
 
-    /**
-     * Another build may cut the file elsewhere, and the rows between its cuts and the saved parts' would be in no part.
-     * Images and packages may give all builds the same path and times. The jars' manifests name the libraries' versions.
-     */
-    private static String build() throws IOException {
-        File program = new File(System.getProperty("java.class.path")).getAbsoluteFile();
-        File[] jars = program.getParentFile().listFiles((_, name) -> name.matches("almanac-.*\\.jar"));
-        CRC32C content = new CRC32C();
-        for (File jar : new TreeSet<>(jars == null ? List.of() : List.of(jars))) {
-            content.update(Files.readAllBytes(jar.toPath()));
+    /** Finds or saves the key, as far as that can be done without reading the content. */
+    void open() throws IOException {
+        if (use == Use.NONE) {
+            return;
         }
-        return List.of(program, program.lastModified(), content.getValue(), Runtime.version())
-                .toString();
+        List<Unsettled> all = readable();
+        if (upload.command().stamp() != null && sameCommandIn(all) == null) {
+            // Of two runs that start at once, the second finds the first here.
+            all = save(uploads -> {
+                if (sameCommandIn(uploads) == null) {
+                    enter(uploads);
+                }
+            });
+        }
+        Unsettled earlier = sameCommandIn(all);
+        if (earlier != null) {
+            carryOn(earlier);
+        }
+        lookalikes = knowsContent()
+                ? List.of()
+                : alikeIn(all).stream().filter(other -> other.content() != null).toList();
     }
 
-    Optional<String> key() throws IOException {
-        return Files.exists(file)
-                ? Optional.of(Files.readString(file)).filter(key -> !key.isEmpty())
-                : Optional.empty();
+    /** Saves which bytes these are. Returns true if they are an earlier run's, whose key this one has from now on. */
+    boolean identify(String content) throws IOException {
+        Unsettled earlier = lookalikes.stream()
+                .filter(other -> content.equals(other.content()))
+                .findAny()
+                .orElse(null);
+        lookalikes = List.of();
+        if (earlier == null) {
+            upload = upload.with(content);
+            save(this::enter);
+        } else {
+            endUnwritten();
+            carryOn(earlier);
+        }
+        return earlier != null;
     }
 
-    void save(String key) throws IOException {
-        Path draft = Files.writeString(Files.createTempFile(STATE.prepare(), "draft", ""), key);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    void endCommitted() {
+        tidy(uploads -> {
+            int own = positionIn(uploads);
+            uploads.subList(0, own + 1).removeIf(other -> isOwn(other) || upload.supersedes(other));
+        });
     }
 
-    void remove() {
+    /** What this upload would have superseded counts again. */
+    void endUnwritten() {
+        tidy(uploads -> uploads.removeIf(this::isOwn));
+    }
+
+    /** For a run that ends without an outcome. Another with the same key may have had one meanwhile, and removed it. */
+    void keep() throws IOException {
+        if (knowsContent() && positionIn(file.read()) < 0) {
+            save(this::enter);
+        }
+    }
+
+    String key() {
+        return upload.key();
+    }
+
+    boolean knowsContent() {
+        return upload.content() != null;
+    }
+
+    boolean awaitsContent() {
+        return !lookalikes.isEmpty();
+    }
+
+    /** Whether another run may have committed this upload. */
+    boolean isRetry() {
+        return isRerun || awaitsContent() || use == Use.GIVEN_KEY;
+    }
+
+    /** Whether the same command, without {@code --restart}, will have this key. */
+    boolean isFoundAgain() {
+        return isSaved && (use == Use.CARRY_ON || use == Use.RESTART);
+    }
+
+    boolean isOfDryRun() {
+        return use == Use.NONE;
+    }
+
+    boolean isOfAnotherBuild() {
+        return !upload.build().equals(build);
+    }
+
+    private void carryOn(Unsettled earlier) {
+        if (earlier.mayBeForgottenBy(cluster)) {
+            throw new Failure(
+                    Exit.OUTCOME_UNKNOWN,
+                    "a run of this command at " + earlier.begun()
+                            + " got no outcome, and the cluster may have forgotten it"
+                            + " since, with age or in a recovery. It may be saved or not: see `almanac history`."
+                            + "\nTo upload the file now, over whatever came since, add --restart");
+        }
+        output.remark("Carrying on the run of this command at " + earlier.begun() + ", which has no outcome yet.");
+        upload = earlier;
+        isRerun = true;
+        isSaved = true;
+    }
+
+    private List<Unsettled> readable() throws IOException {
         try {
-            Files.deleteIfExists(file);
-        } catch (IOException _) {
-            // That must not hide the upload's outcome. A later run checks whether a bookmark still counts.
+            return file.read();
+        } catch (UnsettledFile.DamagedException damaged) {
+            if (use != Use.RESTART) {
+                throw new Failure(
+                        Exit.OUTCOME_UNKNOWN,
+                        damaged.getMessage() + ", so an earlier run of this command may have been saved: see `almanac"
+                                + " history`.\nTo upload the file now, add --restart");
+            }
+            Files.deleteIfExists(file.path());
+            return List.of();
+        }
+    }
+
+    /** One that sent nothing has no outcome to lose with age. */
+    private @Nullable Unsettled sameCommandIn(List<Unsettled> uploads) {
+        return alikeIn(uploads).stream()
+                .filter(other -> other.command().isSurely(upload.command()))
+                .filter(other -> other.content() != null || !other.mayBeForgottenBy(cluster))
+                .findAny()
+                .orElse(null);
+    }
+
+    private List<Unsettled> alikeIn(List<Unsettled> uploads) {
+        return standing(uploads).stream()
+                .filter(other -> use == Use.CARRY_ON && isAlike(other))
+                .toList();
+    }
+
+    private boolean isAlike(Unsettled other) {
+        return !isOwn(other) && other.isOf(cluster.id()) && other.command().mayBe(upload.command());
+    }
+
+    private static List<Unsettled> standing(List<Unsettled> uploads) {
+        return IntStream.range(0, uploads.size())
+                .filter(at -> uploads.stream().skip(at + 1L).noneMatch(later -> later.supersedes(uploads.get(at))))
+                .mapToObj(uploads::get)
+                .toList();
+    }
+
+    private void enter(List<Unsettled> uploads) {
+        int own = positionIn(uploads);
+        if (own >= 0) {
+            uploads.set(own, upload);
+            return;
+        }
+        uploads.retainAll(standing(uploads));
+        uploads.removeIf(other -> isAlike(other) && (use == Use.RESTART || other.content() == null));
+        uploads.add(upload);
+    }
+
+    private int positionIn(List<Unsettled> uploads) {
+        return IntStream.range(0, uploads.size())
+                .filter(at -> isOwn(uploads.get(at)))
+                .findAny()
+                .orElse(-1);
+    }
+
+    private boolean isOwn(Unsettled other) {
+        return other.key().equals(upload.key())
+                && other.isOf(cluster.id())
+                && other.command().mayBe(upload.command());
+    }
+
+    private List<Unsettled> save(Consumer<List<Unsettled>> change) throws IOException {
+        try {
+            return use == Use.NONE ? List.of() : file.change(change);
+        } catch (IOException e) {
+            if (isSaved) {
+                output.remark(
+                        "This upload won't be able to resume: can't write " + file.path() + ". Set XDG_STATE_HOME.");
+            }
+            isSaved = false;
+            return file.read();
+        }
+    }
+
+    /** A failure here must not hide the upload's outcome. */
+    private void tidy(Consumer<List<Unsettled>> change) {
+        try {
+            if (use != Use.NONE && positionIn(file.read()) >= 0) {
+                file.change(change);
+            }
+        } catch (IOException e) {
+            output.remark("Can't write " + file.path()
+                    + ", so the same command will report this outcome again. Remove that file.");
         }
     }
 }

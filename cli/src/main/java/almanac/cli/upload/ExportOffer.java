@@ -11,7 +11,6 @@ import almanac.client.RefusedException;
 import almanac.client.Table;
 import java.io.Console;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,13 +31,13 @@ final class ExportOffer {
     private static final long MAX_BYTES = 100_000_000;
 
     private final Table table;
-    private final List<URI> nodes;
+    private final String cluster;
     private final Source source;
     private final FileOptions options;
 
-    ExportOffer(Table table, List<URI> nodes, Source source, FileOptions options) {
+    ExportOffer(Table table, String cluster, Source source, FileOptions options) {
         this.table = table;
-        this.nodes = nodes;
+        this.cluster = cluster;
         this.source = source;
         this.options = options;
     }
@@ -50,7 +49,7 @@ final class ExportOffer {
             return named;
         }
         long version = named.getAsLong();
-        ExportSources sources = new ExportSources(nodes, table.name(), version);
+        ExportSources sources = new ExportSources(cluster, table.name(), version);
         if (sources.includeAnotherTable()) {
             return OptionalLong.empty();
         }

@@ -3,7 +3,6 @@ package almanac.cli.upload;
 import almanac.cli.terminal.StateFolder;
 import almanac.client.TableName;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -11,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 
 /** The tables from which this user has exported files of one name. That name tells neither the tenant nor the cluster. */
-public record ExportSources(List<URI> nodes, TableName table, long version) {
-    private static final StateFolder STATE = StateFolder.of("exports-1", Duration.ofDays(30));
+public record ExportSources(String cluster, TableName table, long version) {
+    private static final StateFolder STATE = StateFolder.of("exports-2", Duration.ofDays(30));
 
     public void note() throws IOException {
         STATE.prepare();
@@ -34,7 +33,7 @@ public record ExportSources(List<URI> nodes, TableName table, long version) {
     }
 
     private String own() {
-        return table + " " + nodes;
+        return table + " " + cluster;
     }
 
     private Path file() {

@@ -1,30 +1,29 @@
 package almanac.cli.upload;
 
-import almanac.client.AlmanacClientException;
+import almanac.cli.terminal.Failure;
+import almanac.client.RefusedException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** The steps of an upload in parts, which a later run can take up. */
+/** The steps of an upload in parts, which a later run can take up. {@link Delivery} puts them in order. */
 interface InParts {
     Upload open(String idempotencyKey);
+
+    /** Of the content, which this reads through. */
+    long fingerprint() throws IOException;
+
+    /** Whether this program chooses where the parts end. */
+    boolean isCutHere();
+
+    /** Commits the upload without its parts, if they are the table's last file. */
+    Optional<UploadResult> commitIfSame(Upload upload) throws IOException;
 
     /** Sends the parts that the cluster lacks, and returns how many there are in all. */
     int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException;
 
-    UploadResult await(Upload upload) throws IOException, InterruptedException;
-
-    default UploadResult commit(Upload upload, int parts) throws IOException, InterruptedException {
-        upload.startCommit(parts);
-        return await(upload);
-    }
-
-    static void discard(Upload unwanted) {
-        try {
-            unwanted.abort();
-        } catch (AlmanacClientException _) {
-            // The cluster aborts it in time.
-        }
-    }
+    /** The upload's refusal in terms of the user's own files. */
+    Failure explain(RefusedException refused) throws IOException;
 }

@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -74,8 +76,26 @@ final class ManyFiles implements InParts {
     }
 
     /** What changes with any of the files. */
-    List<String> identity() {
-        return sources.stream().map(source -> source.identity().orElseThrow()).toList();
+    String stamp() {
+        return sources.stream().map(source -> source.stamp().orElseThrow()).collect(Collectors.joining());
+    }
+
+    @Override
+    public long fingerprint() throws IOException {
+        long fingerprint =
+                Fingerprints.ofAll(sources.parallelStream().mapToLong(source -> Fingerprints.ofFile(source.path())));
+        requireUnchanged();
+        return fingerprint;
+    }
+
+    @Override
+    public boolean isCutHere() {
+        return false;
+    }
+
+    @Override
+    public Optional<UploadResult> commitIfSame(Upload upload) {
+        return Optional.empty();
     }
 
     @Override
@@ -91,21 +111,24 @@ final class ManyFiles implements InParts {
         Iterator<Integer> numbers =
                 Stream.iterate(1, number -> number + 1).limit(bodies.size()).iterator();
         PartSender.send(parallel, () -> {
-            int number = numbers.hasNext() ? numbers.next() : 0;
-            return number == 0 ? null : () -> send(upload, number, needed.test(number));
+            if (!numbers.hasNext()) {
+                return null;
+            }
+            int number = numbers.next();
+            return () -> send(upload, number, needed.test(number));
         });
-        for (Source source : sources) {
-            source.requireUnchanged();
-        }
+        requireUnchanged();
         return bodies.size();
     }
 
     @Override
-    public UploadResult await(Upload upload) throws InterruptedException {
-        try {
-            return upload.await(status -> progress.show(() -> Transfer.describe(status)));
-        } catch (RefusedException refused) {
-            throw naming(refused, 0);
+    public Failure explain(RefusedException refused) {
+        return naming(refused, 0);
+    }
+
+    private void requireUnchanged() throws IOException {
+        for (Source source : sources) {
+            source.requireUnchanged();
         }
     }
 
@@ -118,6 +141,8 @@ final class ManyFiles implements InParts {
             }
         } catch (RefusedException refused) {
             throw naming(refused, number);
+        } catch (IOException changed) {
+            throw Failure.explain(changed).orElseThrow();
         } finally {
             if (number == 1) {
                 firstEnded.complete(null);
@@ -126,7 +151,8 @@ final class ManyFiles implements InParts {
     }
 
     /** The first file gives a new table its key. One that was refused before that was known is sent again. */
-    private void put(Upload upload, int number) {
+    private void put(Upload upload, int number) throws IOException {
+        sources.get(number - 1).requireUnchanged();
         try {
             upload.putPart(number, bodies.get(number - 1));
         } catch (RefusedException refused) {
@@ -134,6 +160,7 @@ final class ManyFiles implements InParts {
                 throw refused;
             }
             firstEnded.join();
+            sources.get(number - 1).requireUnchanged();
             upload.putPart(number, bodies.get(number - 1));
         }
     }

@@ -1,5 +1,6 @@
 package almanac.cli.upload;
 
+import almanac.client.CommandOutput;
 import almanac.client.Csv;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
@@ -7,6 +8,7 @@ import almanac.readers.csv.OtherFormats;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,40 +16,64 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
-/** What an upload reads: a file, which a later run can read again, or a pipe, which it can't. */
+/** What an upload reads: a file, which can be read again, or a pipe, which can't until it is spooled. */
 final class Source implements AutoCloseable {
     private static final int MAGIC_BYTES = 5;
 
     private final String name;
-    private final PushbackInputStream stream;
-    private final @Nullable Path file;
-    private final Optional<String> identity;
     private final @Nullable FileFormat givenFormat;
+    private final boolean mayEndUnnoticed;
 
-    private Source(String name, InputStream stream, @Nullable Path file, @Nullable FileFormat givenFormat)
+    /** Of what has been read of a pipe. Null for a file. */
+    private final @Nullable Checksum piped;
+
+    private PushbackInputStream stream;
+    private @Nullable Path file;
+    private Optional<String> stamp;
+
+    private Source(
+            String name,
+            InputStream bytes,
+            @Nullable Path file,
+            @Nullable FileFormat givenFormat,
+            boolean mayEndUnnoticed)
             throws IOException {
         this.givenFormat = givenFormat;
         this.name = name;
-        this.stream = new PushbackInputStream(stream, MAGIC_BYTES);
+        this.mayEndUnnoticed = mayEndUnnoticed;
+        this.piped = file == null ? new Fingerprints.Running() : null;
+        this.stream =
+                new PushbackInputStream(piped == null ? bytes : new CheckedInputStream(bytes, piped), MAGIC_BYTES);
         this.file = file;
-        this.identity = identify();
+        this.stamp = stampOf(file);
     }
 
     static Source open(Path path, @Nullable FileFormat format) throws IOException {
         if (path.toString().equals("-")) {
-            return new Source("standard input", System.in, null, format);
+            return new Source("standard input", System.in, null, format, !Files.isRegularFile(Path.of("/dev/stdin")));
         }
-
-        return new Source(path.toString(), Files.newInputStream(path), Files.isRegularFile(path) ? path : null, format);
+        boolean isFile = Files.isRegularFile(path);
+        return new Source(path.toString(), Files.newInputStream(path), isFile ? path : null, format, !isFile);
     }
 
-    /** The same bytes as a file, which a request can read again when it is retried. */
-    Source rereadable() throws IOException {
-        if (file != null) {
-            return new Source(name, Files.newInputStream(file), file, givenFormat);
-        }
+    /** The command starts at the first read, so after the upload's base is fixed. */
+    static Source outputOf(String command, @Nullable FileFormat format) throws IOException {
+        ProcessBuilder shell = new ProcessBuilder("bash", "-o", "pipefail", "-c", command)
+                .redirectInput(ProcessBuilder.Redirect.INHERIT);
+        return new Source("the command's output", new CommandOutput(shell), null, format, /* mayEndUnnoticed= */ false);
+    }
+
+    /** Another pass over a file. */
+    Source again() throws IOException {
+        return new Source(name, Files.newInputStream(path()), file, givenFormat, mayEndUnnoticed);
+    }
+
+    /** Copies a pipe to a temporary file, which this source is from then on. */
+    void spool() throws IOException {
         Path copy = Files.createTempFile("almanac-upload-", "");
         copy.toFile().deleteOnExit();
         try (FileOutputStream sink = new FileOutputStream(copy.toFile())) {
@@ -60,7 +86,28 @@ final class Source implements AutoCloseable {
                 throw new IOException("the disk of " + copy.getParent() + " failed to keep a copy of " + name, e);
             }
         }
-        return new Source(name, Files.newInputStream(copy), copy, givenFormat);
+        stream.close();
+        stream = new PushbackInputStream(Files.newInputStream(copy), MAGIC_BYTES);
+        file = copy;
+        stamp = stampOf(copy);
+    }
+
+    /** Of all its bytes. This uses a pipe up. */
+    long fingerprint() throws IOException {
+        if (piped == null) {
+            long fingerprint = Fingerprints.ofFile(path());
+            requireUnchanged();
+            return fingerprint;
+        }
+        if (file == null) {
+            stream.transferTo(OutputStream.nullOutputStream());
+        }
+        return piped.getValue();
+    }
+
+    /** Whether it is a pipe whose writer may fail without a sign. */
+    boolean mayEndUnnoticed() {
+        return mayEndUnnoticed;
     }
 
     /** Only for a source that is a file. */
@@ -107,10 +154,11 @@ final class Source implements AutoCloseable {
 
     /** What is known without reading, which may wait for a pipe. */
     FileFormat namedFormat() {
+        return givenFormat != null ? givenFormat : formatByName(name);
+    }
+
+    static FileFormat formatByName(String name) {
         String plainName = name.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|gzip|zst|zstd)$", "");
-        if (givenFormat != null) {
-            return givenFormat;
-        }
         if (plainName.endsWith(".parquet")) {
             return FileFormat.PARQUET;
         }
@@ -124,18 +172,18 @@ final class Source implements AutoCloseable {
     }
 
     /** Stays the same only while the file is untouched: unlike the time of modification, ctime can't be set back. */
-    Optional<String> identity() {
-        return identity;
+    Optional<String> stamp() {
+        return stamp;
     }
 
     /** A file that was written to while it was read may be half old and half new, or cut short. */
     void requireUnchanged() throws IOException {
-        if (!identify().equals(identity)) {
+        if (!stampOf(file).equals(stamp)) {
             throw new IOException(name + " changed while it was being read. Upload it once it is complete");
         }
     }
 
-    private Optional<String> identify() throws IOException {
+    private static Optional<String> stampOf(@Nullable Path file) throws IOException {
         return file == null
                 ? Optional.empty()
                 : Optional.of(new TreeMap<>(Files.readAttributes(file, "unix:dev,ino,size,ctime")).toString());

@@ -9,8 +9,8 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
-import almanac.client.UploadStatus;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.FileFormat;
 import almanac.engine.core.Problem;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Takes one source to its outcome: in one request, or in parts. */
+/** Sends one source: in one request, or cut into parts. */
 final class Transfer implements InParts {
     record Pace(int partBytes, int parallel) {}
 
@@ -51,20 +51,45 @@ final class Transfer implements InParts {
         this.progress = progress;
     }
 
-    /** Comes before any reading of a pipe, which {@link #inOneRequest} copies whole before it sends it. */
-    void fixBase(String idempotencyKey) {
+    /** For a later {@link #inOneRequest}. */
+    UploadOptions fixBase(String idempotencyKey) {
         UploadOptions given = options.toClient(query, idempotencyKey);
-        var _ = options.merge ? table.beginMerge(given) : table.beginReplace(given);
+        return options.merge ? table.beginMerge(given) : table.beginReplace(given);
     }
 
+    boolean isSlowToRead() throws IOException {
+        return source.sizeBytes() > Fingerprints.RANGE_BYTES;
+    }
+
+    boolean isFormatGiven() {
+        return options.format != null;
+    }
+
+    boolean isCsv() throws IOException {
+        return source.format() == FileFormat.CSV;
+    }
+
+    void spool() throws IOException {
+        source.spool();
+    }
+
+    @Override
+    public long fingerprint() throws IOException {
+        return source.fingerprint();
+    }
+
+    @Override
+    public boolean isCutHere() {
+        return true;
+    }
+
+    /** A pipe must have been spooled. */
     UploadResult inOneRequest(String idempotencyKey) throws IOException {
-        try (Source file = source.rereadable()) {
-            double sizeBytes = file.sizeBytes();
-            progress.show(() -> meter.line(sizeBytes));
-            Csv labelled = file.labelled(meter.counting(Csv.of(file.path()), 1));
-            UploadOptions given = options.toClient(query, idempotencyKey);
-            return options.merge ? table.merge(labelled, given) : table.replace(labelled, given);
-        }
+        double sizeBytes = source.sizeBytes();
+        progress.show(() -> meter.line(sizeBytes));
+        Csv labelled = source.labelled(meter.counting(Csv.of(source.path()), 1));
+        UploadOptions given = options.toClient(query, idempotencyKey);
+        return options.merge ? table.merge(labelled, given) : table.replace(labelled, given);
     }
 
     /** Comes before any reading, so that edits made while a slow pipe fills count as newer than the file. */
@@ -74,20 +99,19 @@ final class Transfer implements InParts {
         return options.merge ? table.openMerge(given) : table.openUpload(given);
     }
 
-    void fixBaseOfComparison(String idempotencyKey) {
-        var _ = table.beginReplace(optionsOfParts(idempotencyKey));
-    }
-
-    /** Commits the file without sending it, if it was also the table's last, in the same parts. */
-    Optional<UploadResult> unlessSent(String idempotencyKey) throws IOException {
+    @Override
+    public Optional<UploadResult> commitIfSame(Upload upload) throws IOException {
+        if (options.merge || options.asEdits) {
+            return Optional.empty();
+        }
         progress.show(() -> "Comparing with the table's last file");
-        try (Source again = source.rereadable();
+        try (Source again = source.again();
                 Splitter splitter = split(again)) {
             Iterator<Csv> parts = Stream.generate(() -> nextPart(splitter))
                     .takeWhile(Optional::isPresent)
                     .map(part -> meter.body(part.get().text(), 0))
                     .iterator();
-            return table.replaceIfSame(parts, optionsOfParts(idempotencyKey));
+            return upload.commitIfSame(parts);
         } catch (CsvFault | AlmanacException | UncheckedIOException flaw) {
             // Sending it tells where the flaw is.
             return Optional.empty();
@@ -121,12 +145,12 @@ final class Transfer implements InParts {
             lineMap = lines;
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
-                int parts = PartSender.send(pace.parallel(), () -> {
+                return PartSender.send(pace.parallel(), () -> {
                     Part part = splitter.next();
+                    // A later run skips a saved part, so each must be of the content that was fingerprinted.
+                    source.requireUnchanged();
                     return part == null ? null : () -> send(upload, part, lines, needed.test(part.number()));
                 });
-                source.requireUnchanged();
-                return parts;
             } catch (RefusedException refused) {
                 throw new Failure(Exit.of(refused), lines.relocate(Failure.errorOf(refused)));
             }
@@ -141,13 +165,9 @@ final class Transfer implements InParts {
     }
 
     @Override
-    public UploadResult await(Upload upload) throws IOException, InterruptedException {
-        try {
-            return upload.await(status -> progress.show(() -> describe(status)));
-        } catch (RefusedException refused) {
-            ObjectNode error = Failure.errorOf(refused);
-            throw error.has("line") ? new Failure(Exit.of(refused), lines().relocate(error)) : refused;
-        }
+    public Failure explain(RefusedException refused) throws IOException {
+        ObjectNode error = Failure.errorOf(refused);
+        return new Failure(Exit.of(refused), error.has("line") ? lines().relocate(error) : error);
     }
 
     /** A resumed upload that had all its parts has not read the file. */
@@ -187,13 +207,5 @@ final class Transfer implements InParts {
         return new Failure(
                 Exit.REFUSED,
                 JsonMapper.shared().createObjectNode().put("code", code).put("message", message));
-    }
-
-    static String describe(UploadStatus status) {
-        if (status.state().equals("staging")) {
-            return "Loading into the copies";
-        }
-        return "Building"
-                + (status.files() == 0 ? "" : " " + Progress.bar((double) status.filesDone() / status.files()));
     }
 }

@@ -9,27 +9,22 @@ import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.AlmanacClientException;
-import almanac.client.OutcomeUnknownException;
+import almanac.client.ClusterInfo;
 import almanac.client.RefusedException;
 import almanac.client.Table;
-import almanac.client.UnavailableException;
-import almanac.client.Upload;
+import almanac.client.TableInfo;
 import almanac.client.UploadResult;
-import almanac.client.UploadStatus;
 import almanac.engine.core.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -37,27 +32,42 @@ import tools.jackson.databind.node.ObjectNode;
         description = {
             "Replace a table's rows with those of some files, or merge the files into them.",
             "Makes the table if there is none. Edits made meanwhile stay. A large file goes in parallel parts;"
-                    + " if that is interrupted, the same command carries on where it was."
+                    + " after an interruption or a lost reply, the same command carries on and gets that upload's outcome."
         },
         footer = {
             "  almanac upload acme/prices prices.csv",
             "  almanac upload acme/prices prices.csv.gz --dry-run",
             "  almanac upload acme/prices export/           # every file in it, as one upload",
+            "  almanac upload acme/prices --from 'psql --csv -c \"table prices\"'",
             "  almanac upload acme/networks networks.parquet --match cidr",
             "  almanac upload acme/prices changes.csv --merge --delete-column deleted",
             "  almanac upload acme/prices prices.v455.csv --as-edits --base 455"
         })
 public final class UploadCommand extends TableCommand {
-    private static final String SAME_COMMAND = "Run the same command again: it carries on from here.";
-    private static final String NOT_COMMITTED = "Nothing was committed. Upload it again.";
+    static final String SAME_COMMAND = "The upload may be saved or not. Run the same command again, without --restart:"
+            + " it carries on from here, and gets that outcome.";
 
     @Parameters(
             index = "1..*",
-            arity = "1..*",
+            arity = "0..*",
             paramLabel = "FILE",
             description =
                     "CSV, Parquet or JSON Lines: plain, gzip or zstd. Several, or a folder, are one upload. - is standard input.")
     List<Path> paths = List.of();
+
+    @Option(
+            names = "--from",
+            paramLabel = "COMMAND",
+            description = "In place of a file: what this bash command prints. It is committed only if the command,"
+                    + " and each one in its pipeline, exits with 0.")
+    @Nullable
+    String from;
+
+    @Option(
+            names = "--whole",
+            description = "Trust a pipe to bring the whole file. Without this or --expect-rows, a pipe can't replace a"
+                    + " table that exists, since its writer may have died.")
+    boolean whole;
 
     @Mixin
     FileOptions options = new FileOptions();
@@ -71,13 +81,55 @@ public final class UploadCommand extends TableCommand {
     @Option(names = "--parallel", paramLabel = "N", description = "Parts in flight at once. Default: ${DEFAULT-VALUE}.")
     int parallel = 8;
 
-    @Option(names = "--restart", description = "Begin afresh, rather than resume an interrupted upload.")
+    @Option(
+            names = "--restart",
+            description = "Start a new upload, even if an earlier run of this command has no outcome.")
     boolean restart;
 
     @Option(
             names = {"-q", "--quiet"},
             description = "Show no progress.")
     boolean quiet;
+
+    /** As they were before any offer to save the file as edits. */
+    private String typedOptions = "";
+
+    private boolean hasBookmark;
+
+    /** A run that fails before it has its bookmark can't say that nothing was written, if an earlier one may have. */
+    @Override
+    public Integer call() throws Exception {
+        typedOptions = JsonMapper.shared()
+                .writeValueAsString(List.of(
+                        options.query(),
+                        options.key.columns,
+                        options.renames,
+                        options.merge,
+                        String.valueOf(options.format),
+                        paths.stream()
+                                .map(path -> Source.formatByName(path.toString()))
+                                .distinct()
+                                .toList(),
+                        partMegabytes,
+                        idempotencyKey.given().orElse("")));
+        try {
+            return super.call();
+        } catch (Failure | AlmanacClientException thrown) {
+            Failure failure = Failure.explain(thrown).orElseThrow();
+            if (hasBookmark || !failure.exit().saysUnwritten() || !mayBeRerun()) {
+                throw failure;
+            }
+            throw new Failure(
+                    Exit.OUTCOME_UNKNOWN, failure.error().put("message", failure.getMessage() + "\n" + SAME_COMMAND));
+        }
+    }
+
+    private boolean mayBeRerun() throws IOException {
+        return use() == Bookmark.Use.CARRY_ON
+                && UnsettledFile.of(tableName()).read().stream()
+                        .anyMatch(earlier -> earlier.content() != null
+                                && earlier.command().options().equals(typedOptions));
+    }
 
     @Override
     protected Exit run(Table table) throws IOException, InterruptedException {
@@ -88,248 +140,134 @@ public final class UploadCommand extends TableCommand {
                     "--parallel and --part-size must be at least 1, and the parts in flight must fit in "
                             + roomMegabytes + " MiB");
         }
+        if (paths.isEmpty() == (from == null)) {
+            throw new Failure(Exit.USAGE, "give either a FILE or --from COMMAND\nSee: almanac upload --help");
+        }
         List<Path> files = ManyFiles.expand(paths);
         if (files.size() > 1) {
-            long startNanos = System.nanoTime();
-            return report(table, upload(table, files), startNanos);
+            return upload(table, files);
         }
-        try (Source source = Source.open(files.getFirst(), options.format)) {
-            offerEdits(table, source);
-            long startNanos = System.nanoTime();
-            return report(table, upload(table, source), startNanos);
+        try (Source source =
+                from == null ? Source.open(files.getFirst(), options.format) : Source.outputOf(from, options.format)) {
+            ClusterInfo cluster = cluster();
+            offerEdits(table, cluster, source);
+            return upload(table, cluster, source);
         }
     }
 
-    private Exit report(Table table, UploadResult result, long startNanos) {
-        output.result(result.json(), () -> describe(table, result, System.nanoTime() - startNanos));
-        return Exit.OK;
-    }
-
-    private UploadResult upload(Table table, List<Path> files) throws IOException, InterruptedException {
+    private Exit upload(Table table, List<Path> files) throws IOException, InterruptedException {
         if (idempotencyKey.given().isPresent()) {
             throw new Failure(
                     Exit.USAGE,
                     "--idempotency-key is for a single file. With several, leave it out: the same command"
                             + " carries on an interrupted upload by itself");
         }
+        long startNanos = System.nanoTime();
+        Bookmark bookmark;
+        UploadResult result;
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
             ManyFiles many = new ManyFiles(table, files, options, parallel, progress);
-            return fromFile(table, many, bookmarkOf(table, many.identity()), /* comparable= */ null);
+            bookmark = bookmark(table, cluster(), many.stamp());
+            Delivery delivery = new Delivery(table.name(), bookmark, output, progress);
+            result = delivery.by(() -> delivery.inParts(many));
         }
+        return report(table, bookmark, result, startNanos);
     }
 
-    private Bookmark bookmarkOf(Table table, Object files) throws IOException {
-        List<Object> request = List.of(
-                connection.nodes(),
-                table.name(),
-                files,
-                options.query(),
-                options.key.columns,
-                String.valueOf(options.format),
-                options.renames,
-                options.merge,
-                partMegabytes);
-        return Bookmark.of(request.toString());
-    }
-
-    private UploadResult upload(Table table, Source source) throws IOException, InterruptedException {
+    private Exit upload(Table table, ClusterInfo cluster, Source source) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        Bookmark bookmark = bookmark(table, cluster, source.stamp().orElse(null));
         Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel);
-        try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
+        // Only for a single request can the cluster tell whether a key comes back with the same content.
+        boolean mayGoInParts = idempotencyKey.given().isEmpty() && source.namedFormat() == FileFormat.CSV;
+        UploadResult result;
+        try (Progress progress = new Progress(quiet, () -> "Reading " + source.name())) {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
-            // Only for a single request can the cluster tell whether a key comes back with the same content.
-            boolean whole = idempotencyKey.given().isPresent() || source.namedFormat() != FileFormat.CSV;
-            Optional<String> identity = source.identity();
-            if (identity.isEmpty()) {
-                return fromPipe(table, source, transfer, whole);
-            }
-            if (whole || source.sizeBytes() <= pace.partBytes() || source.format() != FileFormat.CSV) {
-                return inOneRequest(table, transfer);
-            }
-            boolean compares = !options.merge && !options.asEdits;
-            return fromFile(table, transfer, bookmarkOf(table, identity.get()), compares ? transfer : null);
-        } catch (Failure | AlmanacClientException thrown) {
-            throw naming(source, Failure.explain(thrown).orElseThrow());
+            Delivery delivery = new Delivery(table.name(), bookmark, output, progress);
+            result = delivery.by(() -> {
+                if (source.stamp().isEmpty()) {
+                    return delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source));
+                }
+                return mayGoInParts && source.sizeBytes() > pace.partBytes() && transfer.isCsv()
+                        ? delivery.inParts(transfer)
+                        : delivery.inOneRequest(transfer);
+            });
+        } catch (Failure failure) {
+            throw naming(source, failure);
+        }
+        return report(table, bookmark, result, startNanos);
+    }
+
+    private Bookmark bookmark(Table table, ClusterInfo cluster, @Nullable String stamp) throws IOException {
+        Unsettled.Kind kind =
+                options.merge ? Unsettled.Kind.MERGE : options.asEdits ? Unsettled.Kind.EDITS : Unsettled.Kind.REPLACE;
+        Unsettled.Command command = new Unsettled.Command(kind, typedOptions, stamp);
+        Bookmark bookmark =
+                new Bookmark(UnsettledFile.of(table.name()), cluster, command, idempotencyKey.value(), use(), output);
+        bookmark.open();
+        hasBookmark = true;
+        return bookmark;
+    }
+
+    private Bookmark.Use use() {
+        if (options.dryRun) {
+            return Bookmark.Use.NONE;
+        }
+        if (idempotencyKey.given().isPresent()) {
+            return Bookmark.Use.GIVEN_KEY;
+        }
+        return restart ? Bookmark.Use.RESTART : Bookmark.Use.CARRY_ON;
+    }
+
+    /** A pipe whose writer dies ends just like a whole file, and the rows that it lacks would be removed. */
+    private void guardPipe(Table table, Source source) {
+        boolean isSafe = whole || options.expectRows != null || options.merge || options.dryRun;
+        if (!isSafe && source.mayEndUnnoticed() && infoOf(table).isPresent()) {
+            throw new Failure(
+                    Exit.USAGE,
+                    "a pipe can't show that its writer got to the end, so part of a file might replace " + table.name()
+                            + ".\nRun the writer with --from 'COMMAND', or pass --expect-rows N. To trust the pipe: --whole");
         }
     }
 
-    /** A key that the user gave may have been used before, and then gets that run's outcome. */
-    private UploadResult inOneRequest(Table table, Transfer transfer) throws IOException {
-        UploadResult result = transfer.inOneRequest(idempotencyKey.value());
+    private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) {
+        long tookNanos = System.nanoTime() - startNanos;
+        if (bookmark.isRetry()) {
+            remarkIfOutdated(table, result.version());
+        }
+        output.result(result.json(), () -> describe(table, result, tookNanos));
+        bookmark.endCommitted();
+        return Exit.OK;
+    }
+
+    private void remarkIfOutdated(Table table, long version) {
         try {
-            if (idempotencyKey.given().isPresent()
-                    && !options.dryRun
-                    && LaterUploads.haveReplaced(table, result.version())) {
-                output.remark("This key committed the file as version " + result.version() + ", but the table was"
-                        + " replaced or dropped since. To load the file again, use a new --idempotency-key.");
+            if (infoOf(table).filter(info -> info.replacedAt() <= version).isEmpty()) {
+                output.remark("This upload was committed as version " + version + ", and the table was replaced, merged"
+                        + " into, restored or dropped since. To load the file again, "
+                        + (idempotencyKey.given().isPresent()
+                                ? "use a new --idempotency-key."
+                                : "run the command once more."));
             }
         } catch (AlmanacClientException e) {
             output.remark("The upload is saved, but it is unknown whether another has replaced it: " + e.getMessage());
         }
-        return result;
     }
 
-    /** The bookmark is saved before the base is fixed, and stays until there is an outcome. */
-    private UploadResult fromFile(Table table, InParts transfer, Bookmark bookmark, @Nullable Transfer comparable)
-            throws IOException, InterruptedException {
-        Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
-        Exit beforeCommit = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
-        Exit ifCutOff = beforeCommit;
-        Function<String, Comparison> open = key -> new Comparison(comparable, transfer.open(key), key);
-        Comparison comparison = null;
+    private static Optional<TableInfo> infoOf(Table table) {
         try {
-            comparison = earlierKey.map(open).orElse(null);
-            Optional<UploadResult> unsent = comparison == null ? Optional.empty() : comparison.resume();
-            if (comparison == null || !stillCounts(table, comparison.upload(), unsent)) {
-                comparison = open.apply(remember(bookmark, idempotencyKey.value()));
-                ifCutOff = Exit.OUTCOME_UNKNOWN;
-                unsent = comparison.begin();
-                ifCutOff = beforeCommit;
+            return Optional.of(table.info());
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("table_not_found")) {
+                throw refused;
             }
-            if (unsent.isPresent()) {
-                output.remark("This is the table's last file again, so it was not sent.");
-                bookmark.remove();
-                return unsent.get();
-            }
-            Upload upload = comparison.upload();
-            UploadResult result;
-            try {
-                OptionalInt parts = sendRest(transfer, upload);
-                ifCutOff = Exit.OUTCOME_UNKNOWN;
-                result = parts.isPresent() ? transfer.commit(upload, parts.getAsInt()) : transfer.await(upload);
-            } catch (Failure | RefusedException refused) {
-                // Another run may have committed the file by its digest meanwhile.
-                ifCutOff = Exit.OUTCOME_UNKNOWN;
-                result = comparison.resume().orElseThrow(() -> refused);
-            }
-            bookmark.remove();
-            return result;
-        } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            Failure failure = cutOff(ifCutOff, cutOff, SAME_COMMAND);
-            if (comparison == null && failure.exit() == Exit.REFUSED) {
-                bookmark.remove();
-            }
-            throw failure;
-        } catch (Failure | AlmanacClientException refused) {
-            // The refusal of a token says nothing of an upload that was begun with it.
-            if (Failure.explain(refused).orElseThrow().exit() != Exit.DENIED) {
-                bookmark.remove();
-            }
-            throw refused;
+            return Optional.empty();
         }
     }
 
-    /** Returns how many parts there are, unless the upload is closed already. */
-    private OptionalInt sendRest(InParts transfer, Upload upload) throws IOException, InterruptedException {
-        UploadStatus status = upload.status();
-        if (!status.state().equals("open")) {
-            output.remark("An interrupted run had sent the whole file, as upload " + upload.id() + ". Its outcome:");
-            return OptionalInt.empty();
-        }
-        if (!status.parts().isEmpty()) {
-            output.remark("Resuming upload " + upload.id() + ", which has "
-                    + count(status.parts().size(), "part") + ".");
-        }
-        return sendUnlessClosed(transfer, upload, Set.copyOf(status.parts()));
-    }
-
-    /** An interrupted run's outcome stands for this run's only while it says what the table holds. */
-    private boolean stillCounts(Table table, Upload earlier, Optional<UploadResult> unsent) {
-        UploadStatus status = earlier.status();
-        Optional<UploadResult> result = unsent.or(status::result);
-        if (result.isEmpty()) {
-            return !status.state().equals("aborted");
-        }
-        if (options.dryRun) {
-            return false;
-        }
-        boolean latest = !LaterUploads.haveReplaced(table, result.get().version());
-        if (!latest) {
-            output.remark("An interrupted run had committed this file as version "
-                    + result.get().version() + ", but the table was replaced or dropped since. Uploading it again.");
-        }
-        return latest;
-    }
-
-    private String remember(Bookmark bookmark, String key) {
-        try {
-            bookmark.save(key);
-        } catch (IOException e) {
-            output.remark(
-                    "This upload won't be able to resume: can't write " + bookmark.file() + ". Set XDG_STATE_HOME.");
-        }
-        return key;
-    }
-
-    /** Even its first bytes may be long in coming, so the base is fixed for each way in which it may then go. */
-    private UploadResult fromPipe(Table table, Source source, Transfer transfer, boolean whole)
-            throws IOException, InterruptedException {
-        Upload upload;
-        try {
-            if (whole || options.format == null) {
-                transfer.fixBase(idempotencyKey.value());
-            }
-            upload = whole ? null : transfer.open(UUID.randomUUID().toString());
-        } catch (OutcomeUnknownException cutOff) {
-            throw idempotencyKey.given().isPresent() ? cutOff : cutOff(Exit.UNAVAILABLE, cutOff, NOT_COMMITTED);
-        }
-        if (upload != null && source.format() == FileFormat.CSV) {
-            return pipeInParts(table, transfer, upload);
-        }
-        Optional.ofNullable(upload).ifPresent(InParts::discard);
-        return inOneRequest(table, transfer);
-    }
-
-    private UploadResult pipeInParts(Table table, Transfer transfer, Upload upload)
-            throws IOException, InterruptedException {
-        int parts;
-        try {
-            parts = sendOrAbort(transfer, upload, Set.of());
-        } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(Exit.UNAVAILABLE, cutOff, NOT_COMMITTED);
-        }
-        try {
-            return transfer.commit(upload, parts);
-        } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(
-                    Exit.OUTCOME_UNKNOWN,
-                    cutOff,
-                    "The upload may still commit. See: almanac uploads show " + table.name() + " " + upload.id());
-        }
-    }
-
-    /** Another run of the same command has the same bookmark. If that one has closed the upload, its outcome is this one's. */
-    private OptionalInt sendUnlessClosed(InParts transfer, Upload upload, Set<Integer> durable)
-            throws IOException, InterruptedException {
-        try {
-            return OptionalInt.of(sendOrAbort(transfer, upload, durable));
-        } catch (Failure failure) {
-            if (!saysClosed(failure)) {
-                throw failure;
-            }
-            return OptionalInt.empty();
-        }
-    }
-
-    private static boolean saysClosed(Failure failure) {
-        return failure.error().path("code").asString("").equals("upload_closed");
-    }
-
-    /** A flawed file can never be committed, so its parts need not wait a day for their space to be freed. */
-    private int sendOrAbort(InParts transfer, Upload upload, Set<Integer> durable)
-            throws IOException, InterruptedException {
-        try {
-            return transfer.sendParts(upload, part -> !durable.contains(part));
-        } catch (Failure flaw) {
-            if (!saysClosed(flaw)) {
-                InParts.discard(upload);
-            }
-            throw flaw;
-        }
-    }
-
-    private void offerEdits(Table table, Source source) throws IOException {
+    private void offerEdits(Table table, ClusterInfo cluster, Source source) throws IOException {
         if (options.base.version == null && !options.merge && !Boolean.TRUE.equals(options.overwriteEdits)) {
-            new ExportOffer(table, connection.nodes(), source, options)
+            new ExportOffer(table, cluster.id(), source, options)
                     .make(output, !quiet)
                     .ifPresent(version -> {
                         options.base.version = version;
@@ -342,12 +280,6 @@ public final class UploadCommand extends TableCommand {
         return options.dryRun
                 ? "Dry run: nothing was committed.\n" + Text.outline(result.json())
                 : Summary.of(table.name(), result, tookNanos);
-    }
-
-    private static Failure cutOff(Exit exit, AlmanacClientException cause, String cure) {
-        ObjectNode error = Failure.errorOf(cause).put("message", cause.problem().message() + "\n" + cure);
-        boolean answered = exit == Exit.UNAVAILABLE && cause.code().equals("storage_full");
-        return new Failure(answered ? Exit.REFUSED : exit, error.without("idempotency_key"));
     }
 
     private static Failure naming(Source source, Failure failure) {

@@ -18,13 +18,12 @@ class SourceTest {
                 Source pipe = Source.open(Path.of("/dev/null"), null)) {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
-            try (Source copy = pipe.rereadable()) {
-                recording.dump(events);
+            pipe.spool();
+            recording.dump(events);
 
-                assertThat(RecordingFile.readAllEvents(events))
-                        .map(event -> event.getString("path"))
-                        .contains(copy.path().toString());
-            }
+            assertThat(RecordingFile.readAllEvents(events))
+                    .map(event -> event.getString("path"))
+                    .contains(pipe.path().toString());
         }
     }
 }

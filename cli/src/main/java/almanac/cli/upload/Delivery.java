@@ -1,0 +1,288 @@
+package almanac.cli.upload;
+
+import static almanac.cli.terminal.Text.count;
+
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Progress;
+import almanac.client.AlmanacClientException;
+import almanac.client.Outcome;
+import almanac.client.OutcomeUnknownException;
+import almanac.client.RefusedException;
+import almanac.client.TableName;
+import almanac.client.Upload;
+import almanac.client.UploadResult;
+import almanac.client.UploadStatus;
+import java.io.IOException;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Takes one run of an upload to its key's outcome. Every run does the same, whether it is the first or not:
+ *
+ * <ol>
+ *   <li>It has the cluster fix the base under the {@link Bookmark}'s key, before any slow reading.
+ *   <li>It saves the content's fingerprint, and takes an earlier run's key if that had the same.
+ *   <li>It sends what the cluster lacks, and asks for the commit.
+ *   <li>It reports the outcome that the cluster has recorded. Nothing else ends the bookmark.
+ * </ol>
+ */
+final class Delivery {
+    /** A pipe's base is fixed for both ways before its first bytes choose one, and each way needs a key. */
+    private static final String OF_PARTS = "-parts";
+
+    interface Way {
+        Outcome<UploadResult> go() throws IOException, InterruptedException;
+    }
+
+    private final Bookmark bookmark;
+    private final Output output;
+    private final Progress progress;
+    private final TableName table;
+
+    private @Nullable Upload opened;
+
+    /** Why this run gave its upload up, which says more than the abort that the cluster has recorded. */
+    private @Nullable Failure obstacle;
+
+    private boolean hasAskedToCommit;
+
+    Delivery(TableName table, Bookmark bookmark, Output output, Progress progress) {
+        this.bookmark = bookmark;
+        this.output = output;
+        this.progress = progress;
+        this.table = table;
+    }
+
+    /** Throws any outcome but a commit. The caller ends the bookmark of that, once it has shown the result. */
+    UploadResult by(Way way) throws IOException, InterruptedException {
+        Outcome<UploadResult> outcome;
+        try {
+            outcome = way.go();
+        } catch (AlmanacClientException failure) {
+            outcome = Outcome.ofFailure(failure, bookmark.isRetry());
+        }
+        return switch (outcome) {
+            case Outcome.Committed(UploadResult result) -> result;
+            case Outcome.Refused(RefusedException refused) -> {
+                bookmark.endUnwritten();
+                throw obstacle != null ? obstacle : new Failure(Exit.of(outcome), Failure.errorOf(refused));
+            }
+            case Outcome.Unknown(AlmanacClientException cause) -> throw leftOpen(Exit.of(outcome), cause);
+        };
+    }
+
+    Outcome<UploadResult> inOneRequest(Transfer file) throws IOException {
+        if (!bookmark.knowsContent()) {
+            if (file.isSlowToRead()) {
+                beforeReading(() -> file.fixBase(bookmark.key()));
+            }
+            identify(file);
+        }
+        discardOpened();
+        hasAskedToCommit = true;
+        return new Outcome.Committed<>(file.inOneRequest(bookmark.key()));
+    }
+
+    Outcome<UploadResult> inParts(InParts files) throws IOException, InterruptedException {
+        if (!bookmark.knowsContent()) {
+            beforeReading(() -> open(files));
+            identify(files);
+        }
+        return finish(files, open(files));
+    }
+
+    /** @param guard throws if the pipe may not be trusted. It runs once the base is fixed, so that what it saw still holds */
+    Outcome<UploadResult> fromPipe(Transfer pipe, boolean mayGoInParts, Runnable guard)
+            throws IOException, InterruptedException {
+        if (!mayGoInParts || !pipe.isFormatGiven()) {
+            beforeReading(() -> pipe.fixBase(bookmark.key()));
+        }
+        if (mayGoInParts) {
+            beforeReading(() -> open(pipe));
+        }
+        boolean goesInParts;
+        try {
+            if (!bookmark.awaitsContent()) {
+                guard.run();
+            }
+            goesInParts = mayGoInParts && pipe.isCsv();
+            if (!goesInParts || bookmark.awaitsContent()) {
+                boolean isGuarded = !bookmark.awaitsContent();
+                pipe.spool();
+                if (!identify(pipe) && !isGuarded) {
+                    guard.run();
+                }
+            }
+        } catch (Failure | IOException unsent) {
+            discardOpened();
+            throw unsent;
+        }
+        return goesInParts ? finish(pipe, open(pipe)) : inOneRequest(pipe);
+    }
+
+    /** A refusal may be the work of an earlier run's commit, so it waits until the content has told. The key keeps it. */
+    private void beforeReading(Supplier<?> fixBase) {
+        try {
+            var _ = fixBase.get();
+        } catch (RefusedException refused) {
+            if (!bookmark.awaitsContent()) {
+                throw refused;
+            }
+        } catch (OutcomeUnknownException unknown) {
+            if (!bookmark.awaitsContent() || !isOfFullStore(unknown)) {
+                throw unknown;
+            }
+        }
+    }
+
+    private boolean identify(InParts files) throws IOException {
+        boolean isRerun = bookmark.identify(Long.toHexString(files.fingerprint()));
+        if (isRerun) {
+            discardOpened();
+        }
+        return isRerun;
+    }
+
+    private Upload open(InParts files) {
+        if (opened == null) {
+            opened = files.open(bookmark.key() + OF_PARTS);
+        }
+        return opened;
+    }
+
+    private void discardOpened() {
+        Upload unwanted = opened;
+        opened = null;
+        if (unwanted != null) {
+            // If this fails, the cluster aborts it in time.
+            var _ = Outcome.of(unwanted::abort);
+        }
+    }
+
+    /** The refusal of one request is never the upload's outcome, since another run may have committed it. */
+    private Outcome<UploadResult> finish(InParts files, Upload upload) throws IOException, InterruptedException {
+        try {
+            close(files, upload);
+        } catch (RefusedException refused) {
+            return new Outcome.Unknown<>(refused);
+        }
+        try {
+            return new Outcome.Committed<>(upload.await(status -> progress.show(() -> describe(status))));
+        } catch (RefusedException recorded) {
+            if (obstacle == null || obstacle.error().path("code").asString("").equals("upload_closed")) {
+                obstacle = files.explain(recorded);
+            }
+            return new Outcome.Refused<>(recorded);
+        }
+    }
+
+    /** Leaves the upload ended, or on its way to an end. */
+    private void close(InParts files, Upload upload) throws InterruptedException {
+        UploadStatus status = upload.status();
+        try {
+            if (isOpen(status)) {
+                commit(files, upload, Set.copyOf(status.parts()));
+            }
+        } catch (Failure | RefusedException | IOException thrown) {
+            giveUp(upload, Failure.explain(thrown).orElseThrow());
+        } catch (OutcomeUnknownException unknown) {
+            if (!isOfFullStore(unknown)) {
+                throw unknown;
+            }
+            giveUp(upload, new Failure(Exit.REFUSED, errorOf(unknown, "")));
+        }
+    }
+
+    private void commit(InParts files, Upload upload, Set<Integer> saved) throws IOException, InterruptedException {
+        if (files.isCutHere() && bookmark.isOfAnotherBuild()) {
+            // The rows between its cuts and this build's would be in no part.
+            throw new Failure(
+                    Exit.REFUSED,
+                    "another build of almanac began this upload, and may have cut the file elsewhere. So it was aborted,"
+                            + " and wrote nothing.\nThe same command now starts a new one, over whatever came since.");
+        }
+        if (saved.isEmpty() && bookmark.knowsContent()) {
+            hasAskedToCommit = true;
+            if (files.commitIfSame(upload).isPresent()) {
+                output.remark("This is the table's last file again, so it was not sent.");
+                return;
+            }
+            hasAskedToCommit = false;
+        } else if (!saved.isEmpty()) {
+            output.remark("Resuming upload " + upload.id() + ", which has " + count(saved.size(), "part") + ".");
+        }
+        int parts = files.sendParts(upload, part -> !saved.contains(part));
+        if (!bookmark.knowsContent()) {
+            identify(files);
+        }
+        hasAskedToCommit = true;
+        upload.startCommit(parts);
+    }
+
+    private void giveUp(Upload upload, Failure why) {
+        obstacle = why;
+        try {
+            if (isOpen(upload.status())) {
+                upload.abort();
+            }
+        } catch (RefusedException tooLate) {
+            if (!tooLate.code().equals("upload_closed")) {
+                throw tooLate;
+            }
+        }
+    }
+
+    private Failure leftOpen(Exit exit, AlmanacClientException cause) throws IOException {
+        boolean isUnwritten = bookmark.isOfDryRun() || !(hasAskedToCommit || bookmark.isRetry());
+        if (isUnwritten && isOfFullStore(cause)) {
+            bookmark.endUnwritten();
+            return new Failure(Exit.REFUSED, errorOf(cause, ""));
+        }
+        bookmark.keep();
+        if (exit != Exit.OUTCOME_UNKNOWN) {
+            return new Failure(exit, Failure.errorOf(cause));
+        }
+        if (isUnwritten) {
+            return new Failure(
+                    Exit.UNAVAILABLE, errorOf(cause, "\nNothing was committed. Run the same command again."));
+        }
+        if (bookmark.isFoundAgain()) {
+            ObjectNode error = errorOf(cause, "\n" + UploadCommand.SAME_COMMAND);
+            boolean isKeyEnough = opened == null && hasAskedToCommit;
+            return new Failure(exit, isKeyEnough ? error.put("idempotency_key", bookmark.key()) : error);
+        }
+        return opened == null
+                ? new Failure(Exit.UNAVAILABLE, errorOf(cause, "")).underGivenKey(bookmark.key())
+                : new Failure(
+                        exit,
+                        errorOf(
+                                cause,
+                                "\nIt may be saved or not. See: almanac uploads show " + table + " " + opened.id()));
+    }
+
+    private static ObjectNode errorOf(AlmanacClientException cause, String cure) {
+        return Failure.errorOf(cause)
+                .put("message", cause.problem().message() + cure)
+                .without("idempotency_key");
+    }
+
+    private static boolean isOfFullStore(AlmanacClientException failure) {
+        return failure.code().equals("storage_full");
+    }
+
+    private static boolean isOpen(UploadStatus status) {
+        return status.state().equals("open");
+    }
+
+    private static String describe(UploadStatus status) {
+        if (status.state().equals("staging")) {
+            return "Loading into the copies";
+        }
+        return "Building"
+                + (status.files() == 0 ? "" : " " + Progress.bar((double) status.filesDone() / status.files()));
+    }
+}

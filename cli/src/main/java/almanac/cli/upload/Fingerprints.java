@@ -1,0 +1,97 @@
+package almanac.cli.upload;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
+
+/** What tells a later run whether it has the same bytes, or is the same program. None of this leaves the machine. */
+final class Fingerprints {
+    /** A file is hashed in ranges of this size, side by side. One takes a few milliseconds. */
+    static final long RANGE_BYTES = 32 << 20;
+
+    private static final int READ_BYTES = 256 << 10;
+
+    /** XXH3, for a stream. */
+    static final class Running implements Checksum {
+        private final HashStream64 hash = Hashing.xxh3_64().hashStream();
+
+        @Override
+        public void update(int value) {
+            hash.putByte((byte) value);
+        }
+
+        @Override
+        public void update(byte[] bytes, int offset, int length) {
+            hash.putBytes(bytes, offset, length);
+        }
+
+        @Override
+        public long getValue() {
+            return hash.getAsLong();
+        }
+
+        @Override
+        public void reset() {
+            hash.reset();
+        }
+    }
+
+    private Fingerprints() {}
+
+    static long ofFile(Path path) {
+        try (FileChannel file = FileChannel.open(path)) {
+            return ofAll(LongStream.range(0, Math.ceilDiv(file.size(), RANGE_BYTES))
+                    .parallel()
+                    .map(range -> ofRange(file, range * RANGE_BYTES)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Their order counts. */
+    static long ofAll(LongStream fingerprints) {
+        return Hashing.xxh3_64()
+                .hashStream()
+                .putLongArray(fingerprints.toArray())
+                .getAsLong();
+    }
+
+    /** Images and packages may give all builds the same path and times. The jars' manifests name the libraries' versions. */
+    static String ofBuild() throws IOException {
+        File program = new File(System.getProperty("java.class.path")).getAbsoluteFile();
+        File[] jars = program.getParentFile().listFiles((_, name) -> name.matches("almanac-.*\\.jar"));
+        CRC32C content = new CRC32C();
+        for (File jar : new TreeSet<>(jars == null ? List.of() : List.of(jars))) {
+            content.update(Files.readAllBytes(jar.toPath()));
+        }
+        return List.of(program, program.lastModified(), content.getValue(), Runtime.version())
+                .toString();
+    }
+
+    private static long ofRange(FileChannel file, long from) {
+        Running hash = new Running();
+        ByteBuffer piece = ByteBuffer.allocate(READ_BYTES);
+        try {
+            for (long done = 0; done < RANGE_BYTES; done += piece.position()) {
+                if (file.read(piece.clear().limit((int) Math.min(READ_BYTES, RANGE_BYTES - done)), from + done) < 0) {
+                    break;
+                }
+                hash.update(piece.array(), 0, piece.position());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return hash.getValue();
+    }
+}

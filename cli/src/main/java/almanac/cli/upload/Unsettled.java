@@ -1,0 +1,78 @@
+package almanac.cli.upload;
+
+import almanac.client.ClusterInfo;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upload whose outcome this user has not been told.
+ *
+ * @param windowSeconds for how long the cluster kept outcomes when the upload began
+ * @param build of the program that began it
+ * @param content a digest of its bytes. Until this is saved, nothing is sent that could commit
+ */
+record Unsettled(
+        String key,
+        String cluster,
+        String line,
+        long begunMillis,
+        long windowSeconds,
+        String build,
+        Command command,
+        @Nullable String content) {
+
+    enum Kind {
+        REPLACE,
+        MERGE,
+        EDITS
+    }
+
+    /**
+     * What a run knows before it has read anything.
+     *
+     * @param options all that was typed and decides what the bytes do
+     * @param stamp stays the same while the files are untouched. Null for a pipe
+     */
+    record Command(Kind kind, String options, @Nullable String stamp) {
+        boolean mayBe(Command other) {
+            return kind == other.kind && options.equals(other.options) && (stamp == null) == (other.stamp == null);
+        }
+
+        boolean isSurely(Command other) {
+            return stamp != null && equals(other);
+        }
+    }
+
+    Unsettled with(String digest) {
+        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, digest);
+    }
+
+    Instant begun() {
+        return Instant.ofEpochSecond(begunMillis / 1000);
+    }
+
+    boolean isOf(String clusterId) {
+        return mayBeEqual(cluster, clusterId);
+    }
+
+    /** Whether the earlier one's command is a new upload after this. A whole file's isn't after a merge, which it would erase. */
+    boolean supersedes(Unsettled earlier) {
+        return content != null
+                && earlier.isOf(cluster)
+                && (command.kind() == Kind.REPLACE || earlier.command.kind() != Kind.REPLACE);
+    }
+
+    /** If so, the cluster might take its key for a new one. */
+    boolean mayBeForgottenBy(ClusterInfo now) {
+        long ageSeconds = Duration.ofMillis(System.currentTimeMillis() - begunMillis)
+                .abs()
+                .toSeconds();
+        return !mayBeEqual(line, now.line())
+                || ageSeconds >= Math.min(windowSeconds, now.idempotencyWindow().toSeconds());
+    }
+
+    private static boolean mayBeEqual(String id, String other) {
+        return id.isEmpty() || other.isEmpty() || id.equals(other);
+    }
+}
