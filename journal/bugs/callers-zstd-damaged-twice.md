@@ -1,7 +1,7 @@
-# A zstd file that is damaged twice in a second run is called refused
+# A zstd file that was damaged twice in a second run was called refused
 
 Names: zstd-damaged-twice
-State: open
+State: fixed
 
 ## Who found it
 
@@ -9,20 +9,20 @@ The model that fixed [a damaged second run](damaged-second-run.md), of which thi
 
 ## How it showed
 
-Against stand-in nodes, and not on a cluster: two attempts get `broken_body`, and the client says that nothing was written, though an earlier call under its key may have committed.
+Against stand-in nodes, and not on a cluster: two attempts got `broken_body`, and the client said that nothing was written, though an earlier call under its key might have committed.
 
 ## Cause
 
-A node stops where zstd can't be unzipped, before it checks the digest, so the client can't tell damage from a broken file.
+A node stopped where zstd couldn't be unzipped, before it checked the digest, so the client couldn't tell damage from a broken file.
 
 ## Fix
 
-None. If the client called it unknown, a broken file would never get an answer. The node would have to read on to the digest, and say that it matched.
+A node reads on to the body's end. If its `Content-Digest` matches, the file is to blame and is refused. Otherwise the reply is `digest_mismatch`. So the client never takes `broken_body` for a refusal.
 
 ## Cost
 
-None.
+A broken zstd file is refused only once all of it has come. A broken zstd stream has no digest, so its outcome is reported as unknown, with the cause.
 
 ## Test
 
-`RetriesTest.callersZstdThatIsDamagedTwiceIsNotCalledRefused`, which is expected to fail.
+`RetriesTest.callersZstdThatIsDamagedTwiceIsNotCalledRefused`, which was expected to fail until now, and `GuardHeadersTest.digestTellsZstdThatWasDamagedOnItsWayFromABrokenFile`.

@@ -1,11 +1,11 @@
-# A pipe whose writer dies at a line's end commits as a whole file
+# A pipe whose writer died at a line's end committed as a whole file
 
 Names: clients-12, siblings-6
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model. A model worked on it.
+An independent tester, which is a model. A model fixed it.
 
 ## How it showed
 
@@ -17,12 +17,12 @@ The reader gets the very bytes and end of a whole, shorter file. A pipe carries 
 
 ## Fix
 
-None is possible in the reader: whatever refuses this input refuses the sound file too. Demanding `--expect-rows` for every pipe would refuse input that the docs accept. The false cure is gone from the docs.
+`upload --from 'COMMAND'` runs the writer itself, with `pipefail`, and commits only if it exits with 0. The Java client has `Csv.ofOutput`. A bare pipe that would replace an existing table needs `--expect-rows` or `--whole`.
 
 ## Cost
 
-None.
+A job that pipes into an existing table exits with 2 until it is given one of the three.
 
 ## Test
 
-`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which is expected to fail.
+`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which was expected to fail until now, and `RetriesTest.outputOfACommandIsAFileOnlyIfTheCommandEndsWell`.
