@@ -47,3 +47,4 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 
 `RetryMatrixTest` cuts each kind of write at each point, lets a colleague make each kind of change, and sends it again to another node, through the Java client and the command line.
 `RerunTest` holds the rules for which runs are the same.
+`UploadTest.runThatIsKilledBeforeItsPartsKeepsItsBase` killed a run at the probe for the second key, which is gone. It now kills it at the commit by digest, and asserts the same.

@@ -234,7 +234,7 @@ class UploadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"cut-probe,same_as=0,true,--overwrite-edits,OK", "cut-other,/last-file,false,'',CONFLICT"})
+    @CsvSource({"cut-digest,same_as=,true,--overwrite-edits,OK", "cut-other,/last-file,false,'',CONFLICT"})
     void runThatIsKilledBeforeItsPartsKeepsItsBase(
             String name, String request, boolean isLast, String options, Exit exit) throws Exception {
         Table table = cluster.client().table("acme/" + name);
