@@ -3,6 +3,7 @@ package almanac.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.terminal.Exit;
+import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import java.io.IOException;
@@ -114,6 +115,20 @@ class RerunTest {
 
         assertThat(versionOf(command + " --restart")).isEqualTo(2);
         assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void aRerunIsNotSavedInTheNextTenantOfThatName() throws Exception {
+        String command = "remade/prices rerun-a.csv rerun-b.csv";
+        try (Almanac admin = cluster.client()) {
+            admin.createTenant("remade");
+            loseReply(command);
+            admin.deleteTenant("remade");
+            admin.createTenant("remade");
+        }
+
+        assertThat(upload(command).expect(Exit.OUTCOME_UNKNOWN).err()).contains("add --restart");
+        assertThat(versionOf(command + " --restart")).isPositive();
     }
 
     private void loseReply(String arguments) throws Exception {

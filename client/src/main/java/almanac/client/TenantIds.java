@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Ties each write to one life of its tenant. A tenant's deletion erases the outcomes of its writes, so a late retry would be saved
  * again in the next tenant of that name. Only the admin token gets that far, and so only it asks for ids, once for each tenant.
  *
- * <p>A key that this library makes ends in the id, so that a retry by another process names it too. Thread-safe.
+ * <p>A key that this library makes ends in the id, so that a retry by another process names it too, also if text was added to it. Thread-safe.
  */
 final class TenantIds {
     static final String HEADER = "Almanac-Tenant-Id";
@@ -113,7 +113,7 @@ final class TenantIds {
 
     private @Nullable String earlierId(Write write) {
         Matcher key = KEY_WITH_ID.matcher(write.key());
-        return key.matches() ? key.group(1) : unsettled.get(write);
+        return key.lookingAt() ? key.group(1) : unsettled.get(write);
     }
 
     /** Null if the question is refused. The write then gets its own answer, as for a wrong token. */

@@ -2,14 +2,11 @@ package almanac.cli.terminal;
 
 import almanac.client.WriteOptions;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The key under which a write is sent and retried. */
 public final class IdempotencyKey {
-    private final String fresh = UUID.randomUUID().toString();
-
     @Option(
             names = "--idempotency-key",
             paramLabel = "KEY",
@@ -19,10 +16,6 @@ public final class IdempotencyKey {
 
     public Optional<String> given() {
         return Optional.ofNullable(given);
-    }
-
-    public String value() {
-        return given().orElse(fresh);
     }
 
     public WriteOptions options() {

@@ -246,6 +246,9 @@ final class Delivery {
         if (exit != Exit.OUTCOME_UNKNOWN) {
             return new Failure(exit, Failure.errorOf(cause));
         }
+        if (cause.code().equals("tenant_changed")) {
+            return new Failure(exit, errorOf(cause, "\nTo upload the file into the present tenant, add --restart"));
+        }
         if (isUnwritten) {
             return new Failure(
                     Exit.UNAVAILABLE, errorOf(cause, "\nNothing was committed. Run the same command again."));

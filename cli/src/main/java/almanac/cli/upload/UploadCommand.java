@@ -10,6 +10,7 @@ import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.AlmanacClientException;
 import almanac.client.ClusterInfo;
+import almanac.client.OutcomeUnknownException;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.TableInfo;
@@ -202,11 +203,25 @@ public final class UploadCommand extends TableCommand {
         Unsettled.Kind kind =
                 options.merge ? Unsettled.Kind.MERGE : options.asEdits ? Unsettled.Kind.EDITS : Unsettled.Kind.REPLACE;
         Unsettled.Command command = new Unsettled.Command(kind, typedOptions, stamp);
-        Bookmark bookmark =
-                new Bookmark(UnsettledFile.of(table.name()), cluster, command, idempotencyKey.value(), use(), output);
+        Bookmark bookmark = new Bookmark(
+                UnsettledFile.of(table.name()),
+                cluster,
+                command,
+                idempotencyKey.given().orElseGet(() -> newKey(table)),
+                use(),
+                output);
         bookmark.open();
         hasBookmark = true;
         return bookmark;
+    }
+
+    /** Nothing has been sent under it, so a failure must not advise a retry with it. */
+    private static String newKey(Table table) {
+        try {
+            return table.newIdempotencyKey();
+        } catch (OutcomeUnknownException unanswered) {
+            throw new Failure(Exit.UNAVAILABLE, unanswered.problem().message());
+        }
     }
 
     private Bookmark.Use use() {
