@@ -207,7 +207,13 @@ final class Draft implements AutoCloseable {
 
     /** Makes the next version from edits. */
     void edit(List<String> tokens, Run change) {
-        Commit commit = new Commit(Commit.Kind.EDIT, revision, node.scheduler().wallMillis(), tokens, 0, 0, change);
+        edit(tokens, 0, null, change);
+    }
+
+    /** The same, for the edits that an upload's file asks for. */
+    void edit(List<String> tokens, long upload, @Nullable FileChanges changes, Run change) {
+        long now = node.scheduler().wallMillis();
+        Commit commit = new Commit(Commit.Kind.EDIT, revision, now, tokens, upload, 0, changes, change);
         set(new Table(table.snapshot().edit(stored(), commit), table.base()));
     }
 

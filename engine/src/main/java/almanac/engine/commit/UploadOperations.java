@@ -213,7 +213,11 @@ final class UploadOperations {
             return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
         }
         if (!change.isEmpty()) {
-            draft.edit(List.of(upload.request().token()), change);
+            draft.edit(
+                    List.of(upload.request().token()),
+                    upload.id(),
+                    commit.export().changes(),
+                    change);
         }
         return commit.export().end(upload, draft.table(), commit.digest());
     }

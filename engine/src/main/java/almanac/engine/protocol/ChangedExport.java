@@ -97,12 +97,16 @@ public record ChangedExport(
                 baseRows(),
                 table.schema(),
                 Rebased.Counts.ZERO,
-                new FileChanges(preview.added(), preview.changed(), preview.removed()),
+                changes(),
                 isDry ? preview : null,
                 RuleOptions.Mode.EDITS,
                 skipped);
         Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
         return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
+    }
+
+    public FileChanges changes() {
+        return new FileChanges(preview.added(), preview.changed(), preview.removed());
     }
 
     private long baseRows() {
