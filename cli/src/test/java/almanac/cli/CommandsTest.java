@@ -149,6 +149,13 @@ class CommandsTest {
                 .expect(Exit.CONFLICT);
         assertThat(late.json().at("/error/code").asString()).isEqualTo("row_changed");
         assertThat(almanac.ok("get acme/guards a --column price").out()).isEqualTo("3\n");
+
+        String tag = almanac.ok("status acme/guards --json")
+                .json()
+                .required("settings_tag")
+                .asString();
+        almanac.ok("table set acme/guards --settle-hours 1 --if-match " + tag);
+        almanac.run("table set acme/guards --settle-hours 2 --if-match " + tag).expect(Exit.CONFLICT);
     }
 
     @Test

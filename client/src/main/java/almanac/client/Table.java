@@ -77,7 +77,11 @@ public final class Table {
 
     /** Changes several settings at once, by their names in the HTTP API, and returns them all. */
     public JsonTree configure(Map<String, ?> settings) {
-        return transport.json(Call.write("PATCH", path).json(settings), "copies");
+        return configure(settings, WriteOptions.DEFAULT);
+    }
+
+    public JsonTree configure(Map<String, ?> settings, WriteOptions options) {
+        return transport.json(options.applyTo(Call.write("PATCH", path).json(settings)), "copies");
     }
 
     public Commit drop() {

@@ -47,6 +47,11 @@ public record TableInfo(JsonTree json) implements Reply {
                 : Optional.empty();
     }
 
+    /** Names the settings as they are now. With {@link WriteOptions#ifMatch}, a change is refused once they are others. */
+    public String settingsTag() {
+        return json.required("settings_tag").asString();
+    }
+
     /** An exact count that may trail {@link #version()} by a few seconds. */
     public long rows() {
         return json.path("rows").asLong(0);

@@ -21,7 +21,10 @@ public final class WriteOptions {
         return with(Call.IDEMPOTENCY_KEY, key);
     }
 
-    /** Refuses the edit with {@code row_changed} unless the row still has this {@link RowReply#etag()}. */
+    /**
+     * Refuses an edit with {@code row_changed} unless the row still has this {@link RowReply#etag()}, and a change of settings
+     * with {@code settings_changed} unless they still have this {@link TableInfo#settingsTag()}.
+     */
     public WriteOptions ifMatch(String etag) {
         return with("If-Match", etag);
     }

@@ -120,13 +120,14 @@ public final class Tables {
                 .thenApply(decided -> new Edited(decided.version(), decided.committer()));
     }
 
-    /** A null leaves that setting as it is. */
+    /** A null leaves that setting as it is. See {@link Operation.Configure}. */
     public Placement configure(
             TableName name,
             Caller caller,
             @Nullable Integer copies,
             @Nullable Boolean overwriteEdits,
-            EditPolicy policy) {
+            EditPolicy policy,
+            String... ifMatch) {
         if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
             throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
         }
@@ -134,8 +135,12 @@ public final class Tables {
         if (!policy.equals(EditPolicy.UNSET)) {
             changes.add(policy);
         }
+        List<String> tags = ifMatch.length == 0 ? null : List.of(ifMatch);
+        if (tags != null) {
+            changes.add(tags);
+        }
         Request request = Request.of(caller, new Content("configure", changes));
-        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits, policy));
+        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits, policy, tags));
         node.catalog().sync();
         return node.placement(name);
     }

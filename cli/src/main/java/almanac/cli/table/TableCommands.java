@@ -17,6 +17,7 @@ import almanac.client.JsonTree;
 import almanac.client.Match;
 import almanac.client.OnClash;
 import almanac.client.Table;
+import almanac.client.WriteOptions;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +123,13 @@ public final class TableCommands {
         @Nullable
         Boolean allowShrink;
 
+        @Option(
+                names = "--if-match",
+                paramLabel = "TAG",
+                description = "Only if the settings have not changed since `almanac status TABLE` showed this settings_tag.")
+        @Nullable
+        String tag;
+
         @Override
         protected Exit run(Table table) {
             Map<String, Object> given = new HashMap<>();
@@ -133,7 +141,8 @@ public final class TableCommands {
             if (given.isEmpty()) {
                 throw new Failure(Exit.USAGE, "nothing to set. See: almanac table set --help");
             }
-            JsonTree settings = table.configure(given);
+            JsonTree settings =
+                    table.configure(given, tag == null ? WriteOptions.DEFAULT : WriteOptions.DEFAULT.ifMatch(tag));
             output.result(settings, () -> Text.outline(settings));
             return Exit.OK;
         }

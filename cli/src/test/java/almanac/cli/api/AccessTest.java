@@ -162,6 +162,28 @@ class AccessTest extends ApiContract {
     }
 
     @Test
+    void settingsChangeOnlyIfTheyStillHaveTheTagThatWasRead() {
+        replace("", PRICES).ok();
+        String tag = http.get(table).ok().required("settings_tag").asString();
+        http.put(table + "/rows/a", "{}").ok();
+        var first = http.with("If-Match", tag).with("Idempotency-Key", "first");
+        first.patch(table, "{'settle_hours':1}").ok();
+        var late = http.with("If-Match", tag).with("Idempotency-Key", "late");
+        late.patch(table, "{'settle_hours':2}").fails(412, "settings_changed");
+        assertHas(first.patch(table, "{'settle_hours':1}").ok(), "{'settle_hours':1}");
+
+        var current = http.with(
+                "If-Match", '"' + http.get(table).ok().required("settings_tag").asString() + '"');
+        current.with("Idempotency-Key", "late")
+                .patch(table, "{'settle_hours':2}")
+                .fails(422, "idempotency_key_reused");
+        current.delete(table).fails(400, "unknown_option");
+        assertHas(current.patch(table, "{'settle_hours':2}").ok(), "{'settle_hours':2}");
+        http.with("If-Match", ",").patch(table, "{'settle_hours':3}").fails(412, "settings_changed");
+        http.with("If-None-Match", "*").patch(table, "{'settle_hours':3}").fails(400, "unknown_option");
+    }
+
+    @Test
     void operatorSeesStatusMetricsAndCopies() {
         replace("", PRICES).ok();
         assertThat(admin.get("/v1/status").ok().required("nodes"))

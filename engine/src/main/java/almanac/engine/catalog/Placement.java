@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.cluster.Members;
 import almanac.engine.cluster.Zones;
+import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +27,11 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
     /** Of a new table. */
     public static Placement of(int copies) {
         return new Placement(copies, false, EditPolicy.UNSET, List.of());
+    }
+
+    /** Names the settings, whoever holds the copies. */
+    public String tag() {
+        return HexFormat.of().toHexDigits(Cbor.fingerprint(heldBy(List.of())));
     }
 
     public Placement heldBy(List<String> nodes) {

@@ -2,6 +2,7 @@ package almanac.engine.commit;
 
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
@@ -98,7 +99,15 @@ final class TableOperations {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
-        Placement was = Objects.requireNonNullElse(placement.record().value(), Placement.DEFAULT);
+        Versioned<Placement> record = placement.record();
+        Placement was = Objects.requireNonNullElse(record.value(), Placement.DEFAULT);
+        List<String> tags = configure.ifMatch();
+        if (tags != null && !tags.contains("*") && !tags.contains('"' + was.tag() + '"')) {
+            // The mirror may be behind, so the refusal too depends on the record.
+            draft.transaction().require(record.unchanged());
+            throw ErrorCode.SETTINGS_CHANGED.because(
+                    "The table's settings have changed since they were read. Get them again, with their settings_tag.");
+        }
         Placement next = new Placement(
                 Objects.requireNonNullElse(configure.copies(), was.copies()),
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
@@ -108,7 +117,7 @@ final class TableOperations {
         List<String> holders = next.on(node.members(), node.catalog(), draft.name()).holders().stream()
                 .filter(holder -> was.holders().contains(holder) || !Crowding.isFull(node, holder))
                 .toList();
-        draft.transaction().replace(placement.record(), next.heldBy(holders));
+        draft.transaction().replace(record, next.heldBy(holders));
         return new Outcome.Committed(table.version());
     }
 

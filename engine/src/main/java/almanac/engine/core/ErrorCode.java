@@ -33,6 +33,7 @@ public enum ErrorCode {
     UPLOAD_CLOSED(409, "The upload has ended, or its commit has begun."),
     VERSION_EXPIRED(410, "The version has left the history, or a recovery lost it."),
     ROW_CHANGED(412, "The edit's condition failed. Read the row again."),
+    SETTINGS_CHANGED(412, "The settings no longer have the tag that `If-Match` names."),
     FILE_UNKNOWN(412, "`same_as` is not the digest of the table's last file. Send the file."),
     TENANT_CHANGED(412, "The tenant was deleted or made since `Almanac-Tenant-Id` was read."),
     TOO_LARGE(413, "The request passes a limit, or the node's memory could never hold it."),

@@ -40,13 +40,19 @@ public sealed interface Operation {
     @JsonTypeName("drop-table")
     record DropTable(Request request) implements Operation {}
 
-    /** Changes the table's settings, and not its version. A null leaves that setting as it is. */
+    /**
+     * Changes the table's settings, and not its version. A null leaves that setting as it is.
+     *
+     * @param ifMatch the settings must have one of these quoted tags, or any if {@code *} is among them
+     */
     @JsonTypeName("configure")
     record Configure(
             Request request,
             @Nullable Integer copies,
             @Nullable Boolean overwriteEdits,
-            EditPolicy policy) implements Operation {}
+            EditPolicy policy,
+            @Nullable List<String> ifMatch)
+            implements Operation {}
 
     /** Gives a request the outcome that was decided elsewhere, and changes records with it, unless its key has one. */
     @JsonTypeName("settle")

@@ -6,6 +6,7 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.core.Caller;
@@ -49,6 +50,22 @@ class LaggingMirrorTest {
             feed.release();
             scene.outside.await(upload);
             assertThat(scene.rows()).containsExactly("k0,2");
+        });
+    }
+
+    @Test
+    void aConditionOnSettingsIsNotDecidedByWhatTheCommitterHasSeen() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Network.Hold feed = holdCommittersFeed(scene);
+            String tag = scene.call(engine ->
+                            engine.tables().configure(TABLE, new Caller("admin", "on"), null, true, EditPolicy.UNSET))
+                    .tag();
+            CompletableFuture<Placement> changed = scene.front.serve(engine -> engine.tables()
+                    .configure(TABLE, new Caller("admin", "one"), 1, null, EditPolicy.UNSET, '"' + tag + '"'));
+            scene.outside.sleep(300);
+            feed.release();
+            assertThat(scene.outside.await(changed).copies()).isEqualTo(1);
         });
     }
 

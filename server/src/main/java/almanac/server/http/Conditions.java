@@ -6,6 +6,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the ranges and conditions that a write doesn't support. One that was ignored would be a guard that is off. */
 final class Conditions {
@@ -13,6 +14,7 @@ final class Conditions {
 
     private static final List<CharSequence> RANGES = names("content-range", "range", "if-range");
     private static final List<CharSequence> OF_ROWS = names("if-match", "if-none-match");
+    private static final List<CharSequence> ONLY_OF_ROWS = names("if-none-match");
     private static final List<CharSequence> OTHERS = names("if-unmodified-since", "if-modified-since", "if");
     private static final CharSequence TRAILER = HttpHeaders.createOptimized("trailer");
 
@@ -28,11 +30,30 @@ final class Conditions {
                 && String.join(",", headers.getAll(TRAILER)).matches("(?i).*(digest|md5).*")) {
             throw ErrorCode.UNKNOWN_OPTION.because(DIGEST_IN_TRAILER);
         }
-        String cure = "An edit of one row takes If-Match and If-None-Match. For an upload, declare a base.";
+        String cure = "An edit of one row takes If-Match and If-None-Match, and a change of settings If-Match."
+                + " For an upload, declare a base.";
         refuse(headers, OTHERS, cure);
         if (!route.path().equals(EditRoutes.ROW) && !route.path().equals(EditRoutes.ROW_BY_OPTION)) {
-            refuse(headers, OF_ROWS, cure);
+            boolean isOfSettings =
+                    route.path().equals(Route.TABLE) && route.method().equals(HttpMethod.PATCH);
+            refuse(headers, isOfSettings ? ONLY_OF_ROWS : OF_ROWS, cure);
         }
+    }
+
+    /** The tags of If-Match, each in quotes unless it is {@code *}. Null without that header. */
+    static @Nullable List<String> ifMatch(MultiMap headers) {
+        return headers.contains(HttpHeaders.IF_MATCH)
+                ? Stream.of(String.join(",", headers.getAll(HttpHeaders.IF_MATCH))
+                                .split(",", -1))
+                        .map(Conditions::tag)
+                        .toList()
+                : null;
+    }
+
+    /** Shells strip the quotes, and proxies that compress mark an ETag as weak. It names the same content all the same. */
+    private static String tag(String given) {
+        String bare = given.strip().replace("W/", "").replace("\"", "");
+        return bare.equals("*") ? bare : '"' + bare + '"';
     }
 
     private static void refuse(MultiMap headers, List<CharSequence> names, String cure) {

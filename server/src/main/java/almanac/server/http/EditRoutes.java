@@ -90,19 +90,7 @@ final class EditRoutes {
         if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
             throw ErrorCode.INVALID_REQUEST.because("An edit takes only 'If-None-Match: *'. Or use If-Match.");
         }
-        List<String> ifMatch = headers.contains(HttpHeaders.IF_MATCH)
-                ? Stream.of(String.join(",", headers.getAll(HttpHeaders.IF_MATCH))
-                                .split(","))
-                        .map(EditRoutes::etag)
-                        .toList()
-                : null;
-        return new Edit(op, keyOf(exchange), row, ifMatch, ifNoneMatch != null);
-    }
-
-    /** Shells strip the quotes, and proxies that compress mark an ETag as weak. It names the same row all the same. */
-    private static String etag(String given) {
-        String bare = given.strip().replace("W/", "").replace("\"", "");
-        return bare.equals("*") ? bare : '"' + bare + '"';
+        return new Edit(op, keyOf(exchange), row, Conditions.ifMatch(headers), ifNoneMatch != null);
     }
 
     private static Edit ofItem(Fields item) {

@@ -54,6 +54,7 @@ final class Relay {
             "Authorization",
             "Idempotency-Key",
             TenantCheck.HEADER,
+            "If-Match",
             "Content-Length",
             "Content-Type",
             "Content-Encoding",

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Making, describing, configuring, listing, dropping and purging tables. */
@@ -77,12 +78,14 @@ final class TableRoutes {
                     uploaded == 0 ? null : Math.max(0, System.currentTimeMillis() - uploaded) / 1000);
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
+            reply.put("settings_tag", found.settings().tag());
             return Reply.json(reply);
         });
     }
 
     private CompletableFuture<Reply> configure(Exchange exchange) {
         TableName table = exchange.table();
+        List<String> tags = Objects.requireNonNullElse(Conditions.ifMatch(exchange.request.headers()), List.of());
         return exchange.withFields(
                 List.of("copies", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
                     Long wanted = body.number("copies");
@@ -93,7 +96,14 @@ final class TableRoutes {
                             body.decimal("settle_hours"),
                             body.flag("allow_shrink"));
                     return exchange.run(
-                            () -> engine.tables().configure(table, exchange.caller(), copies, overwriteEdits, policy),
+                            () -> engine.tables()
+                                    .configure(
+                                            table,
+                                            exchange.caller(),
+                                            copies,
+                                            overwriteEdits,
+                                            policy,
+                                            tags.toArray(String[]::new)),
                             placement -> Reply.json(settings(placement)));
                 });
     }
