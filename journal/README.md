@@ -92,6 +92,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One budget for a node's work](admission.md)
 - [The command line: builds, processes and uploads in parts](command-line.md)
 - [The web page](web-page.md)
+- [The page's store and its renderer](page-renderer.md)
 
 ## Checking it
 

@@ -21,7 +21,7 @@ The queue and the saves under way belong to the table's path, and each new form 
 
 ## Cost
 
-A save waits for earlier ones of that table in the same browser tab, and each retry takes one more read. The comparison is the page's, so it can't see a colleague's change that comes between that read and the request's arrival. That is [an open bug](setting-overwritten-unasked.md).
+A save waits for earlier ones of that table in the same browser tab, and each retry takes one more read. The comparison is the page's, so it can't see a colleague's change that comes between that read and the request's arrival. That was [another bug](setting-overwritten-unasked.md).
 
 ## Test
 

@@ -1,7 +1,7 @@
 # The page's Save overwrites a colleague's setting without asking
 
 Names: setting-overwritten-unasked
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,16 +13,16 @@ The page's `PATCH` of `settle_hours` was held back while a colleague saved anoth
 
 ## Cause
 
-The page reads the settings and compares them itself. `PATCH T` takes no condition, so nothing sees a change between that read and the commit.
+The page read the settings and compared them itself. `PATCH T` took no condition, so nothing saw a change between that read and the commit.
 
 ## Fix
 
-None. Only the committer can compare and set at once, so the condition has to go into `Operation.Configure`. That is a message between nodes, and the change was not tried. The gap is narrower, since the page now reads again after each answer to its question, which used to leave it open for as long as the question stood.
+`GET T` gives `settings_tag`, a hash of the settings, and `PATCH T` takes it as `If-Match`. The committer compares it, and its refusal depends on the record too, since its mirror may be behind. On a 412 the page reads again, and asks only about a setting that both have changed. A retry keeps its key, so the page needs no rules of its own for retries.
 
 ## Cost
 
-One more read after each answer.
+None. Settings that were changed and changed back have their old tag.
 
 ## Test
 
-In `slips.js`, "asks about a setting that a colleague saves while the request is on its way", which is expected to fail. "Asks again if a setting changes while its question is open" shows the part that is fixed.
+In `slips.js`, "asks about a setting that a colleague saves while the request is on its way". `AccessTest.settingsChangeOnlyIfTheyStillHaveTheTagThatWasRead` and `LaggingMirrorTest.aConditionOnSettingsIsNotDecidedByWhatTheCommitterHasSeen`.

@@ -143,6 +143,12 @@ export async function download() {
   return { fileName: file.suggestedFilename(), text: readFileSync(await file.path(), "utf8") };
 }
 
+/** @param {string} store the module's URL */
+async function dropLeftovers(store) {
+  const { app } = await import(store);
+  Object.assign(app, { toasts: [], dialogs: [] }, app.view?.typing?.() && { view: null });
+}
+
 /** Starts both for the suite that calls it, and gives each test a table's name of its own. */
 export function useBrowser() {
   before(async () => {
@@ -170,9 +176,7 @@ export function useBrowser() {
 
   afterEach(async () => {
     await page.unrouteAll({ behavior: "wait" });
-    await page.locator(".toast, dialog, .unsaved").evaluateAll((leftovers) => {
-      for (const leftover of leftovers) leftover.remove();
-    });
+    if (page.url().startsWith(cluster.url)) await page.evaluate(dropLeftovers, "/web/store.js");
     assert.deepEqual(faults, []);
   });
 }

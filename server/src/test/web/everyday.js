@@ -184,7 +184,7 @@ export function everyday() {
     await button(`Replace ${name}`).click();
     await see("Uploaded 3 rows as version 4");
     await page.getByRole("row", { name: "kept web-1 core fixed" }).waitFor();
-    await page.getByRole("row", { name: "clash web-2 by hand silver" }).waitFor();
+    await page.getByRole("row", { name: "clashed web-2 by hand silver" }).waitFor();
     assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-2,by hand,silver", "web-4,new,gold"]);
 
     await tab("History");
@@ -325,9 +325,9 @@ export function everyday() {
     await page.getByLabel("The file was exported from this table").check();
     await button("Preview changes").click();
     await button("Keep those edits on top").click();
-    assert.equal(await page.getByLabel("Base version").inputValue(), "1");
+    assert.equal(await page.getByLabel("Exported version").inputValue(), "1");
     await button(`Replace ${name}`).click();
-    await page.getByRole("row", { name: "rebased web-1" }).waitFor();
+    await page.getByRole("row", { name: "kept on top web-1" }).waitFor();
     assert.deepEqual(await storedRows(), ["web-1,core,later", "web-2,core,silver", "web-3,search,tin"]);
   });
 
@@ -337,7 +337,7 @@ export function everyday() {
     await dropFile(`old-${name}.v1.csv`, HOSTS);
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1.csv`, HOSTS.replaceAll("core", "another tenant's"));
-    await button("Upload without a base").click();
+    await button("No, replace the table with it").click();
     await page.getByRole("row", { name: /changed web-2/ }).waitFor();
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("gold", "mine"));

@@ -8,6 +8,7 @@ import {
   cluster,
   colleagueSets,
   HOSTS,
+  holdBack,
   name,
   numberedRows,
   openTable,
@@ -18,6 +19,7 @@ import {
   tab,
   table,
   typeInto,
+  untilAllIsSent,
   visit,
   writeToken,
 } from "./browser.js";
@@ -238,4 +240,24 @@ export function held() {
     await press(..."added", "Tab", ..."fresh", "Enter");
     await page.locator("td.edited", { hasText: "fresh" }).waitFor();
   });
+
+  /** @type {Record<string, (keep: import("playwright-core").Locator) => Promise<unknown>>} */
+  const twice = {
+    "a double click": (keep) => keep.dblclick(),
+    "Enter, pressed twice": (keep) => keep.focus().then(() => press("Enter", "Enter")),
+  };
+  for (const [slip, make] of Object.entries(twice)) {
+    it(`keeps an edit once for ${slip}`, async () => {
+      await cluster.call("POST", `${table}/replace`, HOSTS);
+      await colleagueSets("web-1", { tier: "fixed" });
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "tin"));
+      await visit(`#/tenants/acme/${name}/clashes`, writeToken);
+      const release = await holdBack(/\/edits$/, "POST");
+      await make(button("Keep web-1"));
+      release();
+      await see("No clashes");
+      await untilAllIsSent();
+      assert.deepEqual(await page.locator(".toast").allInnerTexts(), ["Kept the edits of web-1"]);
+    });
+  }
 }

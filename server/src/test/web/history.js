@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { button, cluster, colleagueSets, HOSTS, openTable, page, see, tab, table } from "./browser.js";
+import { button, cluster, colleagueSets, HOSTS, openTable, page, see, storedRows, tab, table } from "./browser.js";
 
 export function history() {
   const line = (/** @type {string} */ text) => page.getByRole("dialog").getByRole("row", { name: text }).waitFor();
@@ -72,5 +72,43 @@ export function history() {
     await button("Restore").click();
     await see("as version 6");
     assert.equal((await cluster.call("GET", table)).oldest_version, 3);
+  });
+
+  const lineOf = (/** @type {number} */ version) =>
+    page.getByRole("row").filter({ has: button(`Inspect version ${version}`) });
+
+  it("shows an export that was saved as edits as an upload, and undoes just that", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/replace?as_edits=true&base=1`, HOSTS.replace("gold", "mine"));
+    await colleagueSets("web-2", { tier: "later" });
+    await tab("History");
+    assert.match(await lineOf(2).innerText(), /upload as edits\s+0 added, 1 changed, 0 removed.*Undo/s);
+    await button("Undo version 2").click();
+    await button("Undo it").click();
+    await see("Undone, as version 4");
+    assert.deepEqual(await storedRows(), ["web-1,core,gold", "web-2,core,later", "web-3,search,bronze"]);
+  });
+
+  it("says that undoing a first upload empties the table, and to which file a later undo goes back", async () => {
+    await openTable();
+    await tab("History");
+    await button("Undo version 1").click();
+    assert.match(await page.getByRole("dialog").innerText(), /empties the table/);
+    await button("Cancel").click();
+    await cluster.call("POST", `${table}/replace`, `${HOSTS}web-4,new,gold\n`);
+    await button("Show 1 new version").click();
+    await button("Undo version 2").click();
+    assert.match(await page.getByRole("dialog").innerText(), /which has 3 rows, where this one has 4/);
+  });
+
+  it("counts the rows that a restore and an undo brought back", async () => {
+    await openTable();
+    await cluster.call("DELETE", `${table}/rows/web-2`);
+    const { upload } = await cluster.call("POST", `${table}/replace`, `${HOSTS}web-4,new,gold\n`);
+    await cluster.call("POST", `${table}/uploads/${upload}/undo`);
+    await cluster.call("POST", `${table}/restore`, { version: 2 });
+    await cluster.call("DELETE", `${table}/rows/web-1`);
+    await tab("History");
+    for (const version of [4, 5]) assert.match(await lineOf(version).innerText(), /restore\s+2 rows/);
   });
 }

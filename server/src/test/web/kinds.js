@@ -130,6 +130,7 @@ export function kinds() {
     await see("Uploaded 1 row");
     assert.deepEqual(await storedRows(), ["a,b,1.50"]);
     await dropFile("no-extension", readFileSync(await file.path()));
+    await button("No, replace the table with it").click();
     await button(`Replace ${name}`).click();
     await see("Uploaded 3 rows");
     assert.deepEqual(await storedRows(), HOSTS.split("\n").slice(1, -1));

@@ -21,7 +21,6 @@ import {
   typeInto,
   untilAllIsSent,
 } from "./browser.js";
-import { knownBug } from "./known-bug.js";
 
 function deferred() {
   /** @type {(value?: any) => void} */
@@ -105,7 +104,7 @@ export function slips() {
     const { settings } = await cluster.call("GET", table);
     assert.deepEqual([settings.overwrite_edits, settings.allow_shrink], [true, false]);
     assert.equal(await box.isChecked(), false);
-    assert.equal(await page.locator("form.unsaved").count(), 1);
+    assert.equal(await asksBeforeReload(), true);
   });
 
   /**
@@ -170,14 +169,17 @@ export function slips() {
       await button(answer).click();
       await page.locator("form[aria-busy]").waitFor({ state: "detached" });
       assert.equal(await storedHours(), hours);
-      await see(answer === "Cancel" ? "It isn't known whether that was saved" : "Settings saved");
+      assert.deepEqual(
+        await page.getByText(/Settings saved|isn't known/).allInnerTexts(),
+        hours ? [] : ["Settings saved"],
+      );
     });
   }
 
-  /** Gives a function that delivers the page's next PATCH to the node, as a slow proxy would. */
+  /** Gives a function that delivers the page's next PATCH to the node, as a slow proxy would, and gives the status. */
   async function copyOfNextPatch() {
     const request = await page.waitForRequest((sent) => sent.method() === "PATCH");
-    return async () => assert.ok((await page.request.fetch(request)).ok());
+    return async () => (await page.request.fetch(request)).status();
   }
 
   it("lets no late first attempt overwrite a setting that was saved after “Save mine”", async () => {
@@ -187,19 +189,18 @@ export function slips() {
     await button("Save mine").click();
     await see("Settings saved");
     await cluster.call("PATCH", table, { settle_hours: 700 });
-    await deliver();
+    assert.equal(await deliver(), 412);
     assert.equal(await storedHours(), 700);
   });
 
-  it("saves only the setting that it asked about again, if the first attempt had committed", async () => {
+  it("lets no retry overwrite later settings if the first attempt had committed", async () => {
     const [deliver, lose] = await Promise.all([copyOfNextPatch(), saveHoursIntoTheVoid(tickOverwriting)]);
-    await deliver();
+    assert.equal(await deliver(), 200);
     await cluster.call("PATCH", table, { settle_hours: 2, overwrite_edits: false });
     lose();
-    await button("Save mine").click();
     await see("Settings saved");
     const { settings } = await cluster.call("GET", table);
-    assert.deepEqual([settings.settle_hours, settings.overwrite_edits], [0, false]);
+    assert.deepEqual([settings.settle_hours, settings.overwrite_edits], [2, false]);
   });
 
   it("shows a later visit the setting that is still being saved", async () => {
@@ -236,7 +237,7 @@ export function slips() {
     await button("Cancel").click();
   });
 
-  it("asks about a setting that a colleague saves while the request is on its way (a known bug)", async () => {
+  it("asks about a setting that a colleague saves while the request is on its way", async () => {
     await openSettings();
     const release = await holdBack(new RegExp(`/${name}$`), "PATCH");
     await page.getByLabel("Hours until an edit settles").fill("1");
@@ -244,8 +245,10 @@ export function slips() {
     await cluster.call("PATCH", table, { settle_hours: 2 });
     release();
     await see(/Someone changed these settings too|Settings saved/);
-    const hours = await storedHours();
-    knownBug("setting-overwritten-unasked", () => assert.equal(hours, 2));
+    assert.equal(await storedHours(), 2);
+    await button("Save mine").click();
+    await see("Settings saved");
+    assert.equal(await storedHours(), 1);
   });
 
   it("offers no Discard for a setting that is being saved", async () => {

@@ -1,10 +1,12 @@
 // Requests to the HTTP API. A write keeps one idempotency key through all its attempts.
 
-import { interrupt, toast } from "./dialogs.js";
-import { element, messageOf } from "./dom.js";
+import { confirm } from "./dialogs.js";
+import { paragraph } from "./dom.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { endIfSignedOut, endSession, session } from "./session.js";
 import { pause } from "./timing.js";
+import { toast } from "./toasts.js";
+import { messageOf } from "./words.js";
 
 const READ_ATTEMPTS = 3;
 const WRITE_ATTEMPTS_BEFORE_ASKING = 10;
@@ -216,16 +218,11 @@ export async function listAll(path, listName, query) {
  * @param {string} method
  * @param {string} path
  * @param {Call & {expects: string}} call
- * @param {() => Promise<void>} [beforeRetry] throws if the write must not be sent again
  * @returns {Promise<any>}
  */
-export function write(method, path, call, beforeRetry) {
+export function write(method, path, call) {
   const keyed = { ...call, headers: { ...call.headers, ...idempotencyKey() } };
-  let attempts = 0;
-  return persist(async () => {
-    if (attempts++ > 0) await beforeRetry?.();
-    return replyOf(await request(method, path, keyed), call);
-  });
+  return persist(async () => replyOf(await request(method, path, keyed), call));
 }
 
 /**
@@ -253,9 +250,8 @@ export async function persist(attempt) {
 
 /** @param {unknown} error */
 function wantsToGoOn(error) {
-  return interrupt(
-    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying" },
-    element("p", {}, messageOf(error)),
-    element("p", {}, "Your change may or may not be saved. Trying again is safe: it can't be applied twice."),
-  );
+  return confirm({ title: "Still no outcome", accept: "Keep trying", decline: "Stop trying" }, () => [
+    paragraph(messageOf(error)),
+    paragraph("Your change may or may not be saved. Trying again is safe: it can't be applied twice."),
+  ]);
 }

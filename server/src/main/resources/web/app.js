@@ -1,73 +1,56 @@
-// The page's frame: signs in, then shows the page that the address names.
+// Where the page starts: it signs in, then opens the view that the address names.
 
 import { read } from "./api.js";
 import { clusterPage } from "./cluster-page.js";
-import { dropUndo, toastError, toasts } from "./dialogs.js";
-import { button, element, errorNote, fill, ignoreStrayClicks } from "./dom.js";
-import { showShortcuts } from "./keyboard.js";
-import { mayLeavePage, mayLeaveView } from "./leaving.js";
+import { actions, button, element, errorNote } from "./dom.js";
+import { ignoreStrayClicks } from "./double-clicks.js";
+import { isFocusLost, noteFocus, offerFocus } from "./focus.js";
+import { acceptDrops, drawFrame } from "./frame.js";
+import { mayLeaveView } from "./leaving.js";
 import { tablesPage, tenantsPage } from "./list-pages.js";
-import { isAdmin, session, signOut } from "./session.js";
+import { render } from "./preact.js";
 import { signIn } from "./sign-in.js";
-import { link } from "./table.js";
+import { app, drawWith } from "./store.js";
 import { tablePage } from "./table-page.js";
 import { hasTypedSince, pauseInTyping, poll } from "./timing.js";
+import { dropUndo, toastError } from "./toasts.js";
 import { tokensPage } from "./tokens-page.js";
 import { nextView } from "./view.js";
 
 const TOKEN_CHECK_MILLIS = 5000;
 
-const main = element("main");
-const trail = element("nav", { className: "trail", ariaLabel: "Breadcrumbs" });
-
 /**
- * @param {string[]} names the parts of the address
- * @param {AbortSignal} signal fires when the user leaves the page
+ * @param {string[]} place
+ * @param {AbortSignal} left fires when the user leaves the view
+ * @returns {Promise<View>}
  */
-async function pageOf([section, tenant, table, tab], signal) {
-  const ownTenant = session.grant?.tenant;
-  if (section === "cluster") return clusterPage(signal);
+function viewOf([section, tenant, table, tab], left) {
+  const shownTenant = tenant || app.grant?.tenant;
+  if (section === "cluster") return clusterPage(left);
   if (section === "tokens") return tokensPage(tenant);
-  if (table) return tablePage(tenant, table, tab, signal);
-  if (tenant || ownTenant) return tablesPage(tenant || ownTenant || "", signal);
-  return tenantsPage();
-}
-
-/** @param {string[]} names */
-function showTrail([section, tenant = session.grant?.tenant ?? "", table]) {
-  const inCluster = section === "cluster";
-  fill(
-    trail,
-    element("a", { href: "#/", className: "brand" }, element("img", { src: "/web/icon.svg", alt: "" }), "Almanac"),
-    !inCluster && tenant && element("a", { href: link(tenant), ariaKeyShortcuts: "t" }, tenant),
-    table && element("span", {}, table),
-  );
-  document.title = [inCluster && "Cluster", section === "tokens" && "Tokens", table, tenant, "Almanac"]
-    .filter(Boolean)
-    .join(" · ");
+  if (table) return tablePage(tenant, table, tab, left);
+  return shownTenant ? tablesPage(shownTenant) : tenantsPage();
 }
 
 async function navigate() {
-  const signal = nextView();
+  const left = nextView();
   dropUndo();
-  main.ariaBusy = "true";
   // The last view would take typing under the new address, and lose its end when the next arrived.
-  fill(main, element("p", "muted", "Loading…"));
+  app.view = null;
   const began = performance.now();
-  let page;
+  /** @type {View} */
+  let view;
   try {
-    const names = location.hash.split("/").slice(1).map(decodeURIComponent);
-    showTrail(names);
-    page = await pageOf(names, signal);
+    app.place = location.hash.split("/").slice(1).map(decodeURIComponent);
+    view = await viewOf(app.place, left);
   } catch (error) {
-    page = element("div", "stack", errorNote(error), element("div", "actions", button("Try again", navigate)));
+    view = { draw: () => element("div", "stack", errorNote(error), actions(button("Try again", navigate))) };
   }
   // The rest of what was typed ahead would run shortcuts.
   if (hasTypedSince(began)) await pauseInTyping();
-  if (signal.aborted) return;
-  main.ariaBusy = null;
-  fill(main, page);
-  main.querySelector("h1")?.focus();
+  if (left.aborted) return;
+  app.view = view;
+  offerFocus("main h1");
 }
 
 /** @param {HashChangeEvent} event */
@@ -76,23 +59,16 @@ async function onNewAddress({ oldURL }) {
   else history.replaceState(null, "", oldURL);
 }
 
+drawWith(() => {
+  const returnFocus = noteFocus();
+  render(drawFrame(), document.body);
+  if (isFocusLost()) returnFocus();
+});
 ignoreStrayClicks();
-// A file dropped beside a drop zone would otherwise replace this page.
-addEventListener("dragover", (event) => event.preventDefault());
-addEventListener("drop", (event) => event.preventDefault());
+acceptDrops();
 addEventListener("unhandledrejection", (event) => toastError(event.reason));
 
-const grant = await signIn();
-const account = element(
-  "div",
-  "actions",
-  isAdmin() && element("a", { href: "#/tokens", className: "wide-only" }, "All tokens"),
-  isAdmin() && element("a", { href: "#/cluster" }, "Cluster"),
-  element("span", { className: "muted wide-only", title: `Token ${grant.token}` }, `${grant.access} access`),
-  button("Shortcuts", showShortcuts, { className: "quiet wide-only", ariaKeyShortcuts: "?" }),
-  button("Sign out", async () => (await mayLeavePage()) && signOut(), { className: "quiet" }),
-);
-fill(document.body, element("header", "bar", trail, account), main, toasts);
+await signIn();
 addEventListener("hashchange", onNewAddress);
 // A page that asks for nothing else would never learn that its token was revoked.
 poll(() => read("/v1/whoami").catch(() => {}), TOKEN_CHECK_MILLIS, new AbortController().signal);

@@ -5,7 +5,7 @@ import { brief, briefPair, cellOf } from "./format.js";
 
 /**
  * @param {RowChange[]} changes
- * @param {{labels?: HTMLElement[], order?: string[]}} options a label for each change, and the columns that come first
+ * @param {{labels?: Content[], order?: string[]}} options a label for each change, and the columns that come first
  */
 export function changesTable(changes, { labels = changes.map(labelOf), order = [] } = {}) {
   const present = new Set(
@@ -19,6 +19,7 @@ export function changesTable(changes, { labels = changes.map(labelOf), order = [
   const columns = [...names].filter((name) => name !== keyColumn);
   const lines = changes.map((change, index) =>
     tableRow(
+      index,
       labels[index],
       element(change.after ? "strong" : "del", {}, brief(change.key)),
       ...columns.map((column) => cellChange(change, column)),
@@ -50,4 +51,13 @@ function cellChange({ before, after }, column) {
     old && fresh && " ",
     fresh && element("ins", {}, fresh),
   );
+}
+
+/**
+ * @param {Row | null} a
+ * @param {Row | null} b
+ */
+export function differs(a, b) {
+  if (!a || !b) return a !== b;
+  return Object.keys({ ...a, ...b }).some((column) => cellOf(a, column) !== cellOf(b, column));
 }

@@ -1,28 +1,29 @@
 // The admin's view of the nodes and of the work in progress.
 
 import { read } from "./api.js";
-import { badge, element, errorNote, fill, plainTable, tableRow, tile } from "./dom.js";
+import { badge, element, errorNote, heading, plainTable, tableRow, tile } from "./dom.js";
 import { bytes, count, duration, number } from "./format.js";
+import { Latest } from "./latest.js";
 import { link } from "./table.js";
 import { poll } from "./timing.js";
 
 const REFRESH_MILLIS = 2000;
 const STALE_MILLIS = 5000;
 
-/** @param {AbortSignal} signal */
-export async function clusterPage(signal) {
-  const problem = element("div");
-  const body = element("div", "stack");
-  const refresh = async () => {
-    const status = await read("/v1/status");
-    const focused = body.querySelector("a:focus")?.getAttribute("href");
-    fill(body, ...sections(status));
-    [...body.querySelectorAll("a")].find((anchor) => anchor.getAttribute("href") === focused)?.focus();
-    fill(problem);
-  };
+/**
+ * @param {AbortSignal} left
+ * @returns {Promise<View>}
+ */
+export async function clusterPage(left) {
+  /** @type {Latest<ClusterStatus>} */
+  const status = new Latest();
+  const refresh = () => status.load(() => read("/v1/status"));
   await refresh();
-  poll(() => refresh().catch((error) => fill(problem, errorNote(error))), REFRESH_MILLIS, signal);
-  return element("div", "stack", element("h1", { tabIndex: -1 }, "Cluster"), problem, body);
+  poll(refresh, REFRESH_MILLIS, left);
+  return {
+    draw: () =>
+      element("div", "stack", heading("Cluster"), errorNote(status.failure), status.value && sections(status.value)),
+  };
 }
 
 /** @param {ClusterStatus} status */
@@ -30,12 +31,12 @@ function sections({ nodes, uploads, repair_backlog: backlog }) {
   const ready = nodes.filter((node) => node.ready).length;
   const lagMillis = Math.max(0, ...nodes.map((node) => node.serve?.lag_ms ?? 0));
   const tableLink = (/** @type {string} */ name) => element("a", { href: link(...name.split("/")) }, name);
-  const uploading = uploads.map(({ table, state, builder, base }) =>
-    tableRow(tableLink(table), badge(state, "info"), builder, `${base}`),
+  const uploading = uploads.map(({ upload, table, state, builder, base }) =>
+    tableRow(upload, tableLink(table), badge(state, "info"), builder, `${base}`),
   );
   const catchingUp = nodes.flatMap(({ id, serve }) =>
     (serve?.workflows ?? []).map(({ table, version, latest, step }) =>
-      tableRow(tableLink(table), id, `${version} of ${latest}`, step),
+      tableRow(`${id} ${table}`, tableLink(table), id, `${version} of ${latest}`, step),
     ),
   );
   return [
@@ -68,6 +69,7 @@ function nodeLine(node) {
   ];
   const running = ready ? badge("ready", "good") : badge("catching up", "warn");
   return tableRow(
+    id,
     element("strong", {}, id),
     up ? running : badge("down", "bad"),
     roles.join(", "),

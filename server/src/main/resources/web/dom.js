@@ -1,76 +1,67 @@
-// Builds elements. Strings always become text nodes, so nothing that a user wrote can turn into markup.
+// Describes elements, for Preact to draw. Strings always become text, so nothing that a user wrote can turn into markup.
+
+import { h } from "./preact.js";
+import { messageOf } from "./words.js";
+
+/** @typedef {import("./preact.js").JSX.IntrinsicElements} Tags */
 
 /**
- * @template {keyof HTMLElementTagNameMap} Tag
+ * Siblings that come, go or move need a `key`, so that an element never comes to stand for another.
+ * @template {keyof Tags} Tag
  * @param {Tag} tag
- * @param {string | Partial<Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML">>} properties or class names
+ * @param {string | Omit<Tags[Tag], "dangerouslySetInnerHTML">} properties or class names
  * @param {...Content} content
+ * @returns {Drawn}
  */
-export function element(tag, properties = {}, ...content) {
-  const made = document.createElement(tag);
-  Object.assign(made, typeof properties === "string" ? { className: properties } : properties);
-  fill(made, ...content);
-  return made;
+export function element(tag, properties, ...content) {
+  return h(tag, typeof properties === "string" ? { class: properties } : Object(properties), ...content);
 }
 
-/**
- * @param {Element} parent
- * @param {...Content} content
- */
-export function fill(parent, ...content) {
-  parent.replaceChildren(...content.filter((item) => item !== false && item !== null && item !== undefined));
-}
+/** @type {WeakSet<EventTarget>} buttons whose action hasn't ended */
+const atWork = new WeakSet();
 
 /**
+ * It takes no second press until its action's promise has ended.
  * @param {string} label
  * @param {() => unknown} action
- * @param {Partial<HTMLButtonElement>} properties
+ * @param {Tags["button"]} properties `disabled` leaves it in the tab order, so that it keeps the focus
  */
-export function button(label, action, properties = {}) {
-  return element("button", { type: "button", onclick: () => action(), ...properties }, label);
-}
-
-/**
- * @param {() => unknown} submit
- * @param {string} className
- * @param {...Content} content
- */
-export function form(submit, className, ...content) {
-  const made = element("form", className, ...content);
-  made.onsubmit = (event) => {
-    event.preventDefault();
-    submit();
+export function button(label, action, { disabled, ...properties } = {}) {
+  const onClick = async (/** @type {{currentTarget: EventTarget}} */ { currentTarget: pressed }) => {
+    if (disabled || atWork.has(pressed)) return;
+    atWork.add(pressed);
+    try {
+      await action();
+    } finally {
+      atWork.delete(pressed);
+    }
   };
-  return made;
+  return element("button", { key: label, type: "button", "aria-disabled": disabled, onClick, ...properties }, label);
+}
+
+/** @param {...Content} content */
+export function actions(...content) {
+  return element("div", "actions", ...content);
 }
 
 /**
- * @param {string} label
- * @param {HTMLElement} control
- * @param {string} [hint]
+ * @param {{turn: (step: number) => void, mayTurn: (step: number) => boolean}} pages
+ * @param {string[]} labels
  */
-export function field(label, control, hint) {
-  return element("label", "field", element("span", {}, label), control, hint && element("small", {}, hint));
-}
-
-/**
- * A checkbox or a radio button with its words.
- * @param {HTMLInputElement} input
- * @param {string} label
- * @param {string} [hint]
- */
-export function choice(input, label, hint) {
-  return element("label", "choice", input, element("span", {}, label, hint && element("small", {}, hint)));
-}
-
-/** @param {Record<string, string>} labels by value */
-export function select(labels) {
-  return element("select", {}, ...Object.entries(labels).map(([value, label]) => element("option", { value }, label)));
+export function pager(pages, labels = ["Previous page", "Next page"]) {
+  return [-1, 1].map((step, at) =>
+    button("‹›"[at], () => pages.turn(step), {
+      class: "repeats",
+      "aria-label": labels[at],
+      "aria-keyshortcuts": "[]"[at],
+      disabled: !pages.mayTurn(step),
+    }),
+  );
 }
 
 /**
  * @param {string} text
- * @param {"good" | "warn" | "bad" | "info" | "plain"} tone
+ * @param {Tone} tone
  */
 export function badge(text, tone) {
   return element("span", `badge ${tone}`, text);
@@ -88,16 +79,27 @@ export function tile(figure, label, tone = "") {
 
 /**
  * @param {string[]} headings
- * @param {HTMLTableRowElement[]} rows
+ * @param {...Content} bodies
  */
-export function plainTable(headings, rows) {
+export function groupedTable(headings, ...bodies) {
   const head = element("tr", {}, ...headings.map((heading) => element("th", { scope: "col" }, heading)));
-  return element("div", "sheet", element("table", {}, element("thead", {}, head), element("tbody", {}, ...rows)));
+  return element("div", "sheet", element("table", {}, element("thead", {}, head), ...bodies));
 }
 
-/** @param {...Content} cells */
-export function tableRow(...cells) {
-  return element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
+/**
+ * @param {string[]} headings
+ * @param {Content[]} rows
+ */
+export function plainTable(headings, rows) {
+  return groupedTable(headings, element("tbody", {}, rows));
+}
+
+/**
+ * @param {string | number} key
+ * @param {...Content} cells
+ */
+export function tableRow(key, ...cells) {
+  return element("tr", { key }, ...cells.map((cell) => element("td", {}, cell)));
 }
 
 /**
@@ -108,48 +110,52 @@ export function emptyState(title, ...content) {
   return element("div", "empty", element("h2", {}, title), ...content);
 }
 
-/** @param {unknown} error */
-export function messageOf(error) {
-  return error instanceof Error ? error.message : String(error);
+/** @param {...Content} content */
+export function paragraph(...content) {
+  return element("p", {}, ...content);
 }
 
-/** @param {unknown} error */
+/** @param {...Content} content */
+export function remark(...content) {
+  return element("p", "muted", ...content);
+}
+
+/**
+ * Stands where a value would.
+ * @param {string} text
+ */
+export function aside(text) {
+  return element("em", "muted", text);
+}
+
+/**
+ * @param {"warn" | "bad"} tone
+ * @param {string} title
+ * @param {...Content} content
+ */
+export function notice(tone, title, ...content) {
+  const role = tone === "bad" ? "alert" : undefined;
+  return element("div", { key: title, class: `note ${tone} stack`, role }, element("h2", {}, title), ...content);
+}
+
+/** @param {unknown} error or null */
 export function errorNote(error) {
-  return element("p", { className: "note bad", role: "alert" }, messageOf(error));
+  return error ? element("p", { class: "note bad", role: "alert" }, messageOf(error)) : null;
+}
+
+/**
+ * @template Value
+ * @param {import("./latest.js").Latest<Value>} latest
+ * @param {(value: Value) => Content} draw
+ */
+export function whenLoaded({ value, failure }, draw) {
+  return errorNote(failure) ?? (value === undefined ? remark("Loading…") : draw(value));
 }
 
 /**
  * @param {string} title
- * @param {...Content} actions
+ * @param {...Content} buttons
  */
-export function heading(title, ...actions) {
-  return element("div", "heading", element("h1", { tabIndex: -1 }, title), element("div", "actions", ...actions));
-}
-
-/** The second click of a double click must neither press nor select whatever has taken the first one's place. */
-export function ignoreStrayClicks() {
-  keepToFirstTarget("click", "button, a, label", (second) => second !== null);
-  keepToFirstTarget("mousedown", "[role=gridcell]", () => true);
-  // Nor may it take the focus from an editor that the dialog had covered, which would save half a value.
-  keepToFirstTarget("mousedown", "dialog", (second) => second === null);
-}
-
-/**
- * @param {"click" | "mousedown"} type
- * @param {string} selector
- * @param {(second: Element | null) => boolean} isStray asked if the two differ
- */
-function keepToFirstTarget(type, selector, isStray) {
-  /** @type {Element | null} */
-  let first = null;
-  const check = (/** @type {MouseEvent} */ event) => {
-    const target = event.target instanceof Element ? event.target.closest(selector) : null;
-    if (event.detail < 2) {
-      first = target;
-    } else if (target !== first && isStray(target)) {
-      event.preventDefault();
-      event.stopPropagation();
-    }
-  };
-  addEventListener(type, check, { capture: true });
+export function heading(title, ...buttons) {
+  return element("div", "heading", element("h1", { tabIndex: -1 }, title), actions(...buttons));
 }

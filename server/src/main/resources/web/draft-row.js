@@ -1,87 +1,125 @@
-// The row of inputs in which a new row is typed.
+// The rows of inputs in which new rows are typed.
 
-import { button, element } from "./dom.js";
-import { keyColumnsOf, keyOf } from "./keys.js";
-import { guardTyping } from "./leaving.js";
-import { textBox } from "./text-box.js";
+import { actions, button, element } from "./dom.js";
+import { focusOn } from "./focus.js";
+import { keyColumnsOf } from "./keys.js";
+import { State, state } from "./store.js";
+import { TextBox } from "./text-box.js";
 
 /**
- * @param {{key: KeyColumns, columns: string[]}} shape
- * @param {string[]} keyCells to start with
- * @param {(key: string, row: Row) => Promise<boolean>} add says whether the row was saved
- * @param {() => unknown} next gives the keys that follow Enter a place, so that they change no row
- * @param {() => unknown} discarded
+ * @typedef {{key: KeyColumns, columns: string[]}} Shape
+ * @typedef {{shape: Shape, boxes: TextBox[], isSaving: boolean}} Draft
  */
-export function draftRow(shape, keyCells, add, next, discarded) {
-  const keyColumns = keyColumnsOf(shape);
-  const boxes = shape.columns.map((column) =>
-    textBox(keyCells[keyColumns.indexOf(column)] ?? "", {
-      ariaLabel: `New ${column}`,
-      placeholder: column,
-      rows: 1,
-      // Of several key cells, some may be empty.
-      required: keyColumns.length === 1 && keyColumns[0] === column,
-    }),
-  );
-  // A cell that is copied from a spreadsheet ends in a line break, and no lookup would find such a key.
-  const typed = (/** @type {string} */ column, /** @type {number} */ index) =>
-    keyColumns.includes(column) ? boxes[index].read().replace(/\r?\n$/, "") : boxes[index].read();
-  const setBusy = (/** @type {boolean} */ busy) => {
-    line.ariaBusy = busy ? "true" : null;
-    cancel.disabled = busy;
-    for (const { view } of boxes) view.readOnly = busy;
-  };
-  /** @param {() => unknown} [begun] */
-  const save = async (begun) => {
-    if (line.ariaBusy || !boxes.every(({ view }) => view.reportValidity())) return;
+
+const isTouched = (/** @type {Draft} */ { boxes }) => boxes.some((box) => box.isChanged());
+
+export class Drafts extends State {
+  /** @type {Draft[]} */
+  all = [];
+  #add;
+
+  /** @param {(shape: Shape, row: Row) => Promise<boolean>} add says whether the row was saved */
+  constructor(add) {
+    super();
+    this.#add = add;
+  }
+
+  /**
+   * @param {Shape} shape
+   * @param {string[]} keyCells to start with
+   */
+  begin(shape, keyCells) {
+    const boxes = shape.columns.map((column) => new TextBox(keyCells[keyColumnsOf(shape).indexOf(column)] ?? ""));
+    this.all = [
+      ...this.all.filter((draft) => draft.isSaving || isTouched(draft)),
+      state({ shape, boxes, isSaving: false }),
+    ];
+    focusOn(".draft:last-child textarea");
+  }
+
+  typing() {
+    const touched = this.all.filter(isTouched);
+    if (touched.some(({ isSaving }) => isSaving)) return "saving";
+    return touched.length > 0 ? "unsaved" : undefined;
+  }
+
+  /**
+   * @param {Draft} draft
+   * @param {Shape} [next] begins another, so that the keys which follow Enter have a place and change no row
+   */
+  async #save(draft, next) {
+    const { shape, boxes } = draft;
+    const areas = document.querySelectorAll(".draft")[this.all.indexOf(draft)].querySelectorAll("textarea");
+    if (draft.isSaving || ![...areas].every((area) => area.reportValidity())) return;
     if (boxes.every((box) => box.read() === "")) return;
-    setBusy(true);
-    begun?.();
-    const row = Object.fromEntries(shape.columns.map((column, index) => [column, typed(column, index)]));
-    if (await add(keyOf(shape, row), row)) line.remove();
-    setBusy(false);
-  };
-  const discard = () => {
-    if (line.ariaBusy) return;
-    line.remove();
-    discarded();
-  };
-  const submit = button("Add", save, { className: "primary" });
-  const cancel = button("Cancel", discard);
-  const actions = element("div", "actions", submit, cancel);
-  const line = element(
-    "tr",
-    "draft",
-    ...boxes.map(({ view }, index) =>
-      element("td", {}, element("small", { hidden: true }, shape.columns[index]), view),
-    ),
-    element("td", "row-action", actions),
-  );
-  line.dataset.columns = JSON.stringify(shape.columns);
-  line.onkeydown = (event) => {
-    if (event.isComposing) return;
-    if (event.key === "Escape") discard();
-    if (
-      event.key === "Enter" &&
-      !event.shiftKey &&
-      (event.target instanceof HTMLTextAreaElement || event.target === submit)
-    ) {
-      event.preventDefault();
-      save(next);
-    }
-  };
-  guardTyping(line, () => boxes.some((box) => box.isChanged()));
-  return line;
-}
+    draft.isSaving = true;
+    if (next) this.begin(next, []);
+    // A cell that is copied from a spreadsheet ends in a line break, and no lookup would find such a key.
+    const typed = (/** @type {string} */ column, /** @type {string} */ text) =>
+      keyColumnsOf(shape).includes(column) ? text.replace(/\r?\n$/, "") : text;
+    const row = Object.fromEntries(shape.columns.map((column, index) => [column, typed(column, boxes[index].read())]));
+    if (await this.#add(shape, row)) this.#remove(draft);
+    draft.isSaving = false;
+  }
 
-/**
- * Fields keep their places under the user's typing, so each says its column once the headings no longer do.
- * @param {HTMLTableSectionElement} drafts
- * @param {{columns: string[]}} shape that the headings show
- */
-export function labelOutdatedDrafts(drafts, { columns }) {
-  for (const line of drafts.rows) {
-    const fits = line.dataset.columns === JSON.stringify(columns);
-    for (const label of line.querySelectorAll("small")) label.hidden = fits;
+  /** @param {Draft} draft */
+  #remove(draft) {
+    this.all = this.all.filter((other) => other !== draft);
+  }
+
+  /** @param {Draft} draft */
+  #discard(draft) {
+    if (draft.isSaving) return;
+    this.#remove(draft);
+    focusOn(".add-row");
+  }
+
+  /** @param {Shape} shown by the headings */
+  draw(shown) {
+    return this.all.map((draft) => this.#drawOne(draft, shown));
+  }
+
+  /**
+   * @param {Draft} draft
+   * @param {Shape} shown
+   */
+  #drawOne(draft, shown) {
+    const { shape, boxes, isSaving } = draft;
+    const keyColumns = keyColumnsOf(shape);
+    // Fields keep their places under the user's typing, so each says its column once the headings no longer do.
+    const isOutdated = JSON.stringify(shape.columns) !== JSON.stringify(shown.columns);
+    const onKeyDown = (/** @type {KeyboardEvent} */ event) => {
+      if (event.isComposing) return;
+      if (event.key === "Escape") this.#discard(draft);
+      if (event.key !== "Enter" || event.shiftKey) return;
+      if (!(event.target instanceof Element && event.target.matches("textarea, .primary"))) return;
+      event.preventDefault();
+      this.#save(draft, shown);
+    };
+    const cells = shape.columns.map((column, index) =>
+      element(
+        "td",
+        {},
+        isOutdated && element("small", {}, column),
+        boxes[index].draw({
+          "aria-label": `New ${column}`,
+          placeholder: column,
+          rows: 1,
+          readOnly: isSaving,
+          // Of several key cells, some may be empty.
+          required: keyColumns.length === 1 && keyColumns[0] === column,
+        }),
+      ),
+    );
+    const buttons = actions(
+      button("Add", () => this.#save(draft), { class: "primary" }),
+      button("Cancel", () => this.#discard(draft), { disabled: isSaving }),
+    );
+    return element(
+      "tr",
+      { key: draft, class: "draft", "aria-busy": isSaving || undefined, onKeyDown },
+      cells,
+      element("td", "row-action", buttons),
+    );
   }
 }

@@ -2,12 +2,27 @@
 
 import { hasCode } from "./api.js";
 import { changesTable } from "./changes.js";
-import { confirm, toast, toastError } from "./dialogs.js";
-import { badge, button, element, emptyState, errorNote, fill } from "./dom.js";
-import { brief, briefPair, cellOf, count } from "./format.js";
+import { confirm } from "./dialogs.js";
+import {
+  actions,
+  badge,
+  button,
+  element,
+  emptyState,
+  groupedTable,
+  pager,
+  paragraph,
+  remark,
+  whenLoaded,
+} from "./dom.js";
+import { editLines, keyHeading } from "./edit-lines.js";
+import { brief, cellOf, count } from "./format.js";
+import { choice } from "./forms.js";
 import { clearAll, clearOne, columnsOf, keepOne, listEdits } from "./held-edits.js";
-import { keyColumnsOf } from "./keys.js";
+import { Paged } from "./latest.js";
 import { mayWrite } from "./session.js";
+import { toast, toastError } from "./toasts.js";
+import { goOn } from "./view.js";
 
 const EDITS_PER_PAGE = 50;
 
@@ -17,152 +32,108 @@ const EDITS_PER_PAGE = 50;
  * Newer versions are offered, not shown, since a list that moved under the pointer could clear the wrong row.
  * @param {Table} table
  * @param {boolean} onlyClashes
- * @param {AbortSignal} signal
+ * @param {AbortSignal} left
+ * @returns {View}
  */
-export function editsTab(table, onlyClashes, signal) {
-  const list = element("div", { tabIndex: -1 }, element("p", "muted", "Loading…"));
-  /** @type {(string | null)[]} those of the pages so far, then that of the next */
-  let cursors = [null];
-  let seenVersion = Infinity;
+export function editsTab(table, onlyClashes, left) {
+  /** @type {Paged<{edits: HeldEdit[], next_cursor: string | null, listedAt: number}>} */
+  const pages = new Paged(async (cursor, earlier) => ({
+    listedAt: earlier?.listedAt ?? table.version,
+    ...(await listEdits(table, onlyClashes, cursor, EDITS_PER_PAGE)),
+  }));
+  const reload = () => table.refresh().then(() => pages.restart());
 
-  const load = async (/** @type {number} */ index) => {
-    previous.disabled = next.disabled = all.disabled = true;
-    try {
-      const { version } = table;
-      const page = await listEdits(table, onlyClashes, cursors[index], EDITS_PER_PAGE);
-      if (index === 0) seenVersion = version;
-      cursors = [...cursors.slice(0, index + 1), page.next_cursor];
-      fill(list, page.edits.length > 0 ? editsTable(table, page.edits, askToClear, keep) : noEdits(onlyClashes));
-      previous.disabled = index === 0;
-      next.disabled = !page.next_cursor;
-      all.disabled = page.edits.length === 0;
-    } catch (error) {
-      fill(list, hasCode(error, "table_not_found") ? emptyState("There is no such table") : errorNote(error));
-    }
-    announce();
-    if (document.activeElement === document.body) list.focus();
+  const lines = (/** @type {HeldEdit} */ edit, /** @type {number} */ listedAt) => {
+    const shown = { ...edit, columns: columnsOf(table, edit) };
+    const action = (/** @type {string} */ label, /** @type {typeof keep} */ run) =>
+      button(label, () => run(table, edit, listedAt).then(reload), {
+        class: "quiet",
+        "aria-label": `${label} ${brief(edit.key)}`,
+      });
+    const buttons = mayWrite() && actions(action("Clear", askToClear), edit.clash && action("Keep", keep));
+    return editLines(table, shown, [stateOf(shown)], [`${edit.version}`, buttons]);
   };
 
-  const reload = () => table.refresh().then(() => load(0));
-
-  const askToClear = async (/** @type {HeldEdit} */ edit) => {
-    const listedAt = seenVersion;
-    const action = () => clearOne(table, edit, listedAt);
-    const question = { title: "Clear this row's edits?", table, accept: "Clear", danger: true, action };
-    const effect = edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed.";
-    const change = { key: edit.key, before: edit.row, after: edit.file_row };
-    if (await confirm(question, element("p", {}, effect), changesTable([change]))) toast(`Cleared ${brief(edit.key)}`);
-    await reload();
+  const list = (/** @type {HeldEdit[]} */ edits, /** @type {number} */ listedAt) => {
+    if (edits.length === 0) return noEdits(onlyClashes);
+    const headings = ["State", keyHeading(table), "Column", "In the table", "In the last file", "Version", ""];
+    return groupedTable(headings, ...edits.map((edit) => lines(edit, listedAt)));
   };
 
-  const keep = async (/** @type {HeldEdit} */ edit) => {
-    await keepOne(table, edit, seenVersion).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
-    await reload();
-  };
-
-  const askToClearAll = async () => {
-    const listedAt = seenVersion;
-    const action = async () => toast(`Cleared ${count(await clearAll(table, onlyClashes, listedAt), "row")}`);
-    const title = onlyClashes ? "Clear every row that has a clash?" : "Clear all edits?";
-    const effect =
-      "All edits of those rows end, on every page of this list, and the rows follow the last file again. " +
-      `Rows that it lacks are removed. To get the edits back, restore version ${listedAt} in the history.`;
-    await confirm({ title, table, accept: "Clear them", danger: true, action }, element("p", {}, effect));
-    await reload();
-  };
-
-  const previous = button("‹", () => load(cursors.length - 3), { ariaLabel: "Previous page", ariaKeyShortcuts: "[" });
-  const next = button("›", () => load(cursors.length - 1), { ariaLabel: "Next page", ariaKeyShortcuts: "]" });
-  const all = button(onlyClashes ? "Clear all clashes" : "Clear all", askToClearAll, { hidden: !mayWrite() });
-  const news = button("Show the latest", () => load(0), { className: "primary" });
-  const announce = () => {
-    news.hidden = table.version <= seenVersion;
-  };
-  table.watch(announce, signal);
-  load(0);
-
-  const filter = element("input", { type: "checkbox", checked: onlyClashes });
-  filter.onchange = () => location.assign(table.link(filter.checked ? "clashes" : "edits"));
-  return element(
-    "div",
-    "stack",
-    element(
+  const draw = () => {
+    if (hasCode(pages.failure, "table_not_found")) return emptyState("There is no such table");
+    const { edits = [], listedAt = Infinity } = pages.page ?? {};
+    const onInput = () => goOn(left, table.link(onlyClashes ? "edits" : "clashes"));
+    const clearEverything = () => askToClearAll(table, onlyClashes, listedAt).then(reload);
+    return element(
       "div",
-      "toolbar",
-      element("label", "choice", filter, element("span", {}, "Only clashes")),
-      element("div", "actions", news, all, previous, next),
+      { class: "stack", tabIndex: -1 },
+      element(
+        "div",
+        "toolbar",
+        choice(element("input", { type: "checkbox", defaultChecked: onlyClashes, onInput }), "Only clashes"),
+        actions(
+          table.version > listedAt && button("Show the latest", () => pages.restart(), { class: "primary" }),
+          mayWrite() &&
+            button(onlyClashes ? "Clear all clashes" : "Clear all", clearEverything, {
+              disabled: pages.isLoading || edits.length === 0,
+            }),
+          pager(pages),
+        ),
+      ),
+      remark(
+        "Uploads leave these edits in place. A clash is an edit whose value a later file also changed. ",
+        "“Keep” ends the clash in favour of the edit, and “Clear” lets the row follow the file.",
+      ),
+      whenLoaded(pages, () => list(edits, listedAt)),
+    );
+  };
+  return { draw };
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit} edit
+ * @param {number} listedAt
+ */
+function keep(table, edit, listedAt) {
+  return keepOne(table, edit, listedAt).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
+}
+
+/** @type {typeof keep} */
+async function askToClear(table, edit, listedAt) {
+  const action = () => clearOne(table, edit, listedAt);
+  const isCleared = await confirm(
+    { title: "Clear this row's edits?", table, accept: "Clear", danger: true, action },
+    () => [
+      paragraph(edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed."),
+      changesTable([{ key: edit.key, before: edit.row, after: edit.file_row }]),
+    ],
+  );
+  if (isCleared) toast(`Cleared ${brief(edit.key)}`);
+}
+
+/**
+ * @param {Table} table
+ * @param {boolean} onlyClashes
+ * @param {number} listedAt
+ */
+function askToClearAll(table, onlyClashes, listedAt) {
+  const action = async () => toast(`Cleared ${count(await clearAll(table, onlyClashes, listedAt), "row")}`);
+  const title = onlyClashes ? "Clear every row that has a clash?" : "Clear all edits?";
+  return confirm({ title, table, accept: "Clear them", danger: true, action }, () =>
+    paragraph(
+      "All edits of those rows end, on every page of this list, and the rows follow the last file again. ",
+      `Rows that it lacks are removed. To get the edits back, restore version ${listedAt} in the history.`,
     ),
-    element(
-      "p",
-      "muted",
-      "Uploads leave these edits in place. A clash is an edit whose value a later file also changed. ",
-      "“Keep” ends the clash in favour of the edit, and “Clear” lets the row follow the file.",
-    ),
-    list,
   );
 }
 
 /** @param {boolean} onlyClashes */
 function noEdits(onlyClashes) {
   return onlyClashes
-    ? emptyState("No clashes", element("p", {}, "No edit contradicts a change in the last file."))
-    : emptyState("No edits", element("p", {}, "Every row follows the last file."));
-}
-
-/**
- * @param {Table} table
- * @param {HeldEdit[]} edits
- * @param {(edit: HeldEdit) => unknown} clear
- * @param {(edit: HeldEdit) => unknown} keep
- */
-function editsTable(table, edits, clear, keep) {
-  const keyColumns = table.description ? keyColumnsOf(table.description) : [];
-  const headings = ["State", keyColumns.join(", ") || "Key", "Column", "In the table", "In the last file", "Version"];
-  const head = element("tr", {}, ...[...headings, ""].map((heading) => element("th", { scope: "col" }, heading)));
-  const groups = edits.map((edit) => {
-    const shown = { ...edit, columns: columnsOf(table, edit) };
-    const places = placesOf(shown, keyColumns);
-    const spanning = (/** @type {Content} */ content) => element("td", { rowSpan: places.length }, content);
-    const action = (/** @type {string} */ label, /** @type {typeof clear} */ run) =>
-      button(label, () => run(edit), { className: "quiet", ariaLabel: `${label} ${brief(edit.key)}` });
-    const actions = mayWrite() && element("div", "actions", action("Clear", clear), edit.clash && action("Keep", keep));
-    const lines = places.map((place, index) => {
-      const cells = place.map((content) => element("td", {}, content));
-      if (index > 0) return element("tr", {}, ...cells);
-      const key = element("strong", {}, brief(edit.key));
-      return element(
-        "tr",
-        {},
-        spanning(stateOf(shown)),
-        spanning(key),
-        ...cells,
-        spanning(`${edit.version}`),
-        spanning(actions),
-      );
-    });
-    return element("tbody", {}, ...lines);
-  });
-  return element("div", "sheet", element("table", {}, element("thead", {}, head), ...groups));
-}
-
-/**
- * For each place that the edit holds: its name, the table's value and the file's.
- * @param {HeldEdit} edit
- * @param {string[]} keyColumns
- * @returns {Content[][]}
- */
-function placesOf({ row, file_row: fileRow, columns }, keyColumns) {
-  const remark = (/** @type {string} */ text) => element("em", "muted", text);
-  if (!row || columns.length === 0) {
-    const cells = Object.entries(fileRow ?? {}).filter(([column]) => !keyColumns.includes(column));
-    const inFile = brief(cells.map(([, value]) => value).join(", ")) || remark(fileRow ? "present" : "no such row");
-    return [[remark("whole row"), remark(row ? "present" : "deleted"), inFile]];
-  }
-  const wrapped = (/** @type {string} */ text) => element("span", "wrapped", text);
-  return columns.map((column) => {
-    const [own, inFile] = briefPair(cellOf(row, column), cellOf(fileRow ?? {}, column));
-    return [column, wrapped(own), fileRow ? wrapped(inFile) : remark("no such row")];
-  });
+    ? emptyState("No clashes", paragraph("No edit contradicts a change in the last file."))
+    : emptyState("No edits", paragraph("Every row follows the last file."));
 }
 
 /** @param {HeldEdit} edit */

@@ -1,11 +1,15 @@
 // Downloads a version as a file. The request needs the token in a header, so a plain link can't do it.
 
 import { ApiError, request } from "./api.js";
-import { confirm, openDialog, toast, toastError } from "./dialogs.js";
-import { button, choice, element, messageOf } from "./dom.js";
+import { confirm, Dialog } from "./dialogs.js";
+import { button, element, remark } from "./dom.js";
 import { bytes } from "./format.js";
+import { choice, radio } from "./forms.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { noteExport } from "./own-export.js";
+import { state } from "./store.js";
+import { toast, toastError } from "./toasts.js";
+import { messageOf } from "./words.js";
 
 /** From this many cells on, the file goes straight to disk, at the price of a "Save as" dialog. */
 const STREAMED_CELLS = 500_000;
@@ -20,24 +24,21 @@ const BLOB_LIFETIME_MILLIS = 60_000;
  * @param {number} version
  */
 export async function offerExport(table, version) {
-  const spreadsheet = element("input", { type: "radio", name: "form", checked: true });
-  const exact = element("input", { type: "radio", name: "form" });
-  const parquet = element("input", { type: "radio", name: "form" });
+  const chosen = state({ form: "spreadsheet" });
   const { description } = table;
   const large = !description || description.rows * description.columns.length >= STREAMED_CELLS;
-  const accepted = await confirm(
-    { title: `Export version ${version}`, accept: "Download" },
+  const accepted = await confirm({ title: `Export version ${version}`, accept: "Download" }, () => [
     choice(
-      spreadsheet,
+      radio(chosen, "form", "spreadsheet"),
       "For a spreadsheet",
-      "A cell that would run as a formula gets an apostrophe in front, which stays unless the file comes back as edits.",
+      "A cell that would run as a formula gets an apostrophe in front. This page can take those off when the file comes back.",
     ),
     choice(
-      exact,
+      radio(chosen, "form", "exact"),
       "Exact CSV",
       "Every cell as it is stored, so it uploads back unchanged. A spreadsheet would run the formulas in it.",
     ),
-    choice(parquet, "Parquet", "For a warehouse. Every column is a string."),
+    choice(radio(chosen, "form", "parquet"), "Parquet", "For a warehouse. Every column is a string."),
     large &&
       !window.showSaveFilePicker &&
       element(
@@ -45,9 +46,9 @@ export async function offerExport(table, version) {
         "note warn",
         "This browser gathers the whole file before saving it. For gigabytes, use almanac export.",
       ),
-  );
+  ]);
   if (!accepted) return;
-  const options = parquet.checked ? { format: "parquet" } : { spreadsheet: spreadsheet.checked };
+  const options = chosen.form === "parquet" ? { format: "parquet" } : { spreadsheet: chosen.form === "spreadsheet" };
   try {
     await guardAgainstLeaving(download(table, version, options, large));
   } catch (error) {
@@ -65,37 +66,37 @@ export async function offerExport(table, version) {
 async function download(table, version, options, large) {
   const name = `${table.name}.v${version}.${options.format ?? "csv"}`;
   const target = large ? await window.showSaveFilePicker?.({ suggestedName: name }) : undefined;
-  const cancel = new AbortController();
-  const received = element("p", "muted", "Starting…");
-  const actions = element(
-    "div",
-    "actions end",
-    button("Cancel", () => dialog.close()),
-  );
-  const dialog = openDialog(`Exporting ${name}`, element("progress", { ariaLabel: "Export" }), received, actions);
-  dialog.onclose = () => cancel.abort();
+  const received = state({ bytes: 0 });
+  /** @type {Dialog} */
+  const dialog = new Dialog(`Exporting ${name}`, () => [
+    element("progress", { "aria-label": "Export" }),
+    remark(received.bytes ? `${bytes(received.bytes)} so far` : "Starting…"),
+    element(
+      "div",
+      "actions end",
+      button("Cancel", () => dialog.close()),
+    ),
+  ]);
   try {
     const response = await request("GET", `${table.path}/export`, {
       query: { version, ...options },
-      signal: cancel.signal,
+      signal: dialog.closed,
     });
     if (!response.headers.has("Almanac-Version")) throw ApiError.noAnswer(response.status);
     noteExport(table, version);
-    let total = 0;
     const counter = new TransformStream({
       start: (next) => options.spreadsheet && next.enqueue(BYTE_ORDER_MARK),
       transform(chunk, next) {
-        total += chunk.length;
-        received.textContent = `${bytes(total)} so far`;
+        received.bytes += chunk.length;
         next.enqueue(chunk);
       },
     });
     response.body?.pipeThrough(counter);
     if (target) await counter.readable.pipeTo(await target.createWritable());
     else save(await new Response(counter.readable).blob(), name);
-    toast(`Exported ${target?.name ?? name}, ${bytes(total)}`);
+    toast(`Exported ${target?.name ?? name}, ${bytes(received.bytes)}`);
   } catch (error) {
-    throw cancel.signal.reason ?? error;
+    throw dialog.closed.reason ?? error;
   } finally {
     dialog.close();
   }
@@ -107,6 +108,6 @@ async function download(table, version, options, large) {
  */
 function save(blob, name) {
   const href = URL.createObjectURL(new Blob([blob], { type: "application/octet-stream" }));
-  element("a", { href, download: name }).click();
+  Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), BLOB_LIFETIME_MILLIS);
 }

@@ -1,30 +1,6 @@
 // The user's files. None is ever read whole: only its start is looked at.
 
-import { element } from "./dom.js";
-
 const EXCERPT_SEARCH_BYTES = 8 << 20;
-
-/**
- * Takes a file dropped anywhere on the page.
- * @param {(file: File) => unknown} take
- * @param {string} invitation
- * @param {AbortSignal} signal
- */
-export function acceptDrops(take, invitation, signal) {
-  const cover = element("div", "drop-cover", invitation);
-  cover.ondragleave = () => cover.remove();
-  const invite = (/** @type {DragEvent} */ event) => {
-    if (event.dataTransfer?.types.includes("Files") && !cover.isConnected) document.body.append(cover);
-  };
-  const drop = (/** @type {DragEvent} */ event) => {
-    cover.remove();
-    const files = event.dataTransfer?.files ?? [];
-    if (files.length > 1) throw new Error("Drop one file at a time. The almanac command uploads several as one table.");
-    if (files.length === 1) take(files[0]);
-  };
-  addEventListener("dragenter", invite, { signal });
-  addEventListener("drop", async (event) => drop(event), { signal });
-}
 
 /** @param {Blob} file */
 export async function kindOf(file) {

@@ -1,293 +1,205 @@
-// The grid of rows: drawing, moving about, and editing a cell in place. It knows nothing of the API.
+// The grid of rows: moving about, and editing a cell in place. It knows nothing of the API. A cell is always named by its
+// row's key and its column, never by its position, so whatever happens to the rows, no other cell takes its place.
 
-import { toast } from "./dialogs.js";
-import { button, element, fill } from "./dom.js";
+import { button, element } from "./dom.js";
+import { afterWaiting, focusOn } from "./focus.js";
 import { brief, cellOf } from "./format.js";
 import { isTyping } from "./keyboard.js";
-import { distinctRows, keyColumnsOf, keyOf } from "./keys.js";
-import { guardTyping } from "./leaving.js";
-import { textBox } from "./text-box.js";
-import { pauseInTyping } from "./timing.js";
-import { currentView } from "./view.js";
+import { keyColumnsOf, rowsByKey } from "./keys.js";
+import { createRef } from "./preact.js";
+import { app, drawNow, isDrawing, State } from "./store.js";
+import { TextBox } from "./text-box.js";
+import { toast } from "./toasts.js";
 
 const ROWS_PER_JUMP = 10;
-const MODIFIER = /^(Shift|Control|Alt|AltGraph|Meta|CapsLock)$/;
 const MOVE = /^(Arrow.*|Page.*|Home|End|Tab)$/;
 const ACTION_ON_A_CELL = /^(Enter|F2|Delete)$/;
+const BODY = ".grid .rows";
+
+/** To just before the rows, where keys run shortcuts and Tab leads back. */
+const leave = () => focusOn(".grid .drafts", { preventScroll: true });
 
 /**
  * @typedef {import("./row-pages.js").Screen} Screen
+ * @typedef {{key: string, column: string}} Place
+ *
+ * @typedef {Place & {seen: Row, text: TextBox, bySpace: boolean}} Editor
+ * A space may have been meant to scroll, so if one opened it, only Enter or Tab saves spaces alone.
  *
  * @typedef {object} GridActions
  * @property {(key: string, seen: Row, column: string, value: string) => Promise<unknown>} save
+ * @property {(key: string, seen: Row) => Promise<boolean>} mayRemove
  * @property {(key: string, seen: Row) => Promise<unknown>} remove
- * @property {(column: string) => unknown} sort
+ * @property {(column: string) => void} sort
  */
 
-export class Grid {
-  #head = element("tr");
-  /** It takes the focus itself when the selected cell leaves, so that what is typed then goes to no other. */
-  #body = element("tbody", { tabIndex: -1 });
-  /** @type {Map<string, HTMLTableRowElement>} by key, so that a cell's element never stands for another row */
-  #lines = new Map();
-  /** Where a row that is being added goes. */
-  draftArea = element("tbody");
-  view = element(
-    "table",
-    { className: "grid", role: "grid", ariaLabel: "Rows" },
-    element("thead", {}, this.#head),
-    this.draftArea,
-    this.#body,
-  );
+export class Grid extends State {
+  /** @type {Pick<Screen, "key" | "columns" | "order">} */
+  shape = { key: "", columns: [], order: null };
+  /** @type {Map<string, Row>} by key */
+  rows = new Map();
+  /** @type {Place | null} the only tab stop */
+  selected = null;
+  /** @type {Editor | null} */
+  editor = null;
+  /** @type {(Place & {value: string})[]} typed, but not yet saved */
+  unsaved = [];
 
   #actions;
-  #writable;
-  /** @type {Screen} */
-  #screen = { version: 0, key: "", columns: [], rows: [], caption: "", hasNext: false, order: null };
+  #isWritable;
+  /**
+   * It has the focus when no cell can, so that what is typed then goes nowhere.
+   * @type {import("./preact.js").RefObject<HTMLTableSectionElement>}
+   */
+  #body = createRef();
   /** @type {Screen | null} held back until the open editor closes */
   #waiting = null;
-  #editing = false;
-  /** @type {{missed: boolean} | null} while the user waits for rows to choose from */
-  #holding = null;
-  #row = 0;
-  #column = 0;
-  /** @type {{key: string, column: string} | null} where ArrowDown leads from a selected cell that has left */
+  /** Whether the body has the focus because the user waits for rows, and not because their cell has left. */
+  #isAhead = false;
+  /** @type {Place | null} where ArrowDown leads from a selected cell that has left */
   #below = null;
-  /** @type {string | null} the key of the row that the user is deleting */
-  #removing = null;
-  /** @type {Set<{key: string, column: string, value: string}>} typed, but not yet saved */
-  #unsaved = new Set();
-  /** @type {Map<string, EditMark>} by key */
-  #marks = new Map();
 
   /**
    * @param {GridActions} actions
-   * @param {boolean} writable
+   * @param {boolean} isWritable
    */
-  constructor(actions, writable) {
+  constructor(actions, isWritable) {
+    super();
     this.#actions = actions;
-    this.#writable = writable;
-    this.#body.onkeydown = (event) => this.#onKey(event);
-    this.#body.ondblclick = () => document.activeElement === this.#cell() && this.#edit();
-    this.#body.addEventListener("focusin", ({ target }) => {
-      const cell = target instanceof Element && target.closest("td");
-      if (!cell || !(cell.parentElement instanceof HTMLTableRowElement)) return;
-      this.#below = null;
-      this.#select(cell.parentElement.sectionRowIndex, cell.cellIndex);
-    });
+    this.#isWritable = isWritable;
   }
 
-  /** @param {Screen} given */
-  show(given) {
-    // Lines are kept by key and found by position, so that a repeated key would shift every later one.
-    const screen = { ...given, rows: distinctRows(given, given.rows) };
-    this.#waiting = this.#editing ? screen : null;
-    if (this.#editing) return;
-    const before = this.#screen;
-    const focused = document.activeElement;
-    const hadFocus = focused !== this.#body && this.#body.contains(focused);
-    const selectedKey = before.rows[this.#row] && keyOf(before, before.rows[this.#row]);
-    const layoutOf = (/** @type {Screen} */ { key, columns, rows }) =>
-      JSON.stringify([key, columns, rows.map((row) => keyOf({ key }, row))]);
-    const headOf = (/** @type {Screen} */ { key, columns, order }) => JSON.stringify([key, columns, order]);
-    this.#screen = screen;
-    if (headOf(before) !== headOf(screen)) this.#drawHead();
-    const rebuilt = layoutOf(before) !== layoutOf(screen);
-    if (rebuilt) this.#drawLines(before);
-    this.#drawCells(!rebuilt);
-    if (!rebuilt) return;
-    this.#drawMarks();
-    const row = this.#indexOf(selectedKey);
-    const column = screen.columns.indexOf(before.columns[this.#column]);
-    const next = before.rows[this.#row + 1];
-    if (hadFocus) this.#below = next ? { key: keyOf(before, next), column: before.columns[this.#column] } : null;
-    this.#select(row >= 0 ? row : this.#row, column >= 0 ? column : this.#column);
-    const isChosen = column >= 0 && (row >= 0 || selectedKey === this.#removing);
-    if (hadFocus) ((isChosen && this.#cell()) || this.#body).focus({ preventScroll: true });
+  /**
+   * Under an open editor, cells take their new values, but no row or column comes, goes or moves.
+   * @param {Screen} screen
+   */
+  show(screen) {
+    const rows = rowsByKey(screen, screen.rows);
+    const isAlike = JSON.stringify(screen.columns) === JSON.stringify(this.shape.columns);
+    if (isAlike) this.#flash(rows);
+    this.#waiting = this.editor && screen;
+    if (this.editor) {
+      if (isAlike) this.rows = new Map([...this.rows].map(([key, row]) => [key, rows.get(key) ?? row]));
+      return;
+    }
+    if (this.selected && this.#has(this.selected) && document.activeElement !== this.#body.current)
+      this.#below = this.#beside(this.selected, 1, 0);
+    this.shape = screen;
+    this.rows = rows;
   }
 
-  /** @param {Screen} before */
-  #drawLines(before) {
-    const { key, columns, rows } = this.#screen;
-    this.#cell()?.setAttribute("tabindex", "-1");
-    if (JSON.stringify([before.key, before.columns]) !== JSON.stringify([key, columns])) this.#lines.clear();
-    const keys = rows.map((row) => keyOf({ key }, row));
-    const lines = keys.map((own) => this.#lines.get(own) ?? this.#emptyLine(own));
-    this.#lines = new Map(keys.map((own, index) => [own, lines[index]]));
-    fill(this.#body, ...lines);
-  }
-
-  /** @param {string | undefined} key */
-  #indexOf(key) {
-    return this.#screen.rows.findIndex((row) => keyOf(this.#screen, row) === key);
-  }
-
-  /** @param {Map<string, EditMark>} marks */
-  mark(marks) {
-    this.#marks = marks;
-    this.#drawMarks();
-  }
-
-  #drawMarks() {
-    const { key, columns, rows } = this.#screen;
-    rows.forEach((row, index) => {
-      const mark = this.#marks.get(keyOf({ key }, row));
-      columns.forEach((column, position) => {
-        const cell = this.#body.rows[index].cells[position];
-        const held = mark?.columns.length ? mark.columns.includes(column) : Boolean(mark) && this.#isKey(column);
-        const clash = held && Boolean(mark?.clash);
-        const meaning = clash ? "Edited. An edit of this row clashes with the last file" : "Edited. Uploads keep it";
-        cell.classList.toggle("edited", held);
-        cell.classList.toggle("clash", clash);
-        if (held) cell.title = meaning;
-        else cell.removeAttribute("title");
+  /** @param {Map<string, Row>} next */
+  #flash(next) {
+    drawNow();
+    [...this.rows.keys()].forEach((key, index) => {
+      const [shown, row] = [this.#rowOf(key), next.get(key)];
+      this.shape.columns.forEach((column, position) => {
+        const known = [cellOf(shown, column), cellOf(this.rows.get(key) ?? {}, column)];
+        if (row && !known.includes(cellOf(row, column)))
+          this.#body.current?.rows[index].cells[position].animate(
+            { backgroundColor: ["var(--flash)", "transparent"] },
+            2000,
+          );
       });
     });
   }
 
   /** @param {string} key of the row to go to, or else the first. An open editor keeps the focus */
-  focus(key) {
-    if (this.#editing) return;
-    this.#select(this.#indexOf(key), this.#column);
-    this.#cell()?.focus();
+  enter(key) {
+    if (!this.editor) this.#goTo(this.#beside({ key, column: this.selected?.column ?? "" }, 0, 0));
+  }
+
+  /** Keys go nowhere from now on, until the user is on a cell. */
+  holdKeys() {
+    this.#isAhead = true;
+    this.#below = null;
+    focusOn(BODY, { preventScroll: true });
+  }
+
+  /** @param {Place} place */
+  #has({ key, column }) {
+    return this.rows.has(key) && this.shape.columns.includes(column);
+  }
+
+  /** @param {Place} place */
+  #positionOf({ key, column }) {
+    return [[...this.rows.keys()].indexOf(key), this.shape.columns.indexOf(column)];
   }
 
   /**
-   * Keys that come before the rows go nowhere. Nor do those after them, which would be the rest of a value.
-   * @param {Promise<unknown>} rows
-   * @returns {Promise<boolean>} whether the user is still waiting for a cell
+   * It stops at the edges.
+   * @param {Place} place
+   * @param {number} down
+   * @param {number} right
+   * @returns {Place}
    */
-  async holdKeysUntil(rows) {
-    const holding = { missed: false };
-    this.#holding = holding;
+  #beside(place, down, right) {
+    const [row, column] = this.#positionOf(place);
+    const nearest = (/** @type {string[]} */ names, /** @type {number} */ index) =>
+      names[Math.max(0, Math.min(index, names.length - 1))];
+    return { key: nearest([...this.rows.keys()], row + down), column: nearest(this.shape.columns, column + right) };
+  }
+
+  /** @param {Place} place */
+  #goTo(place) {
+    const [row, column] = this.#positionOf(place);
+    focusOn(`${BODY} > :nth-child(${row + 1}) > :nth-child(${column + 1})`);
+  }
+
+  /** @param {FocusEvent} event */
+  #onFocus({ target }) {
+    const cell = target instanceof Element && target.closest("td");
+    if (!cell || !(cell.parentElement instanceof HTMLTableRowElement) || isDrawing()) return;
     this.#below = null;
-    this.#body.focus({ preventScroll: true });
-    await rows;
-    if (holding.missed) await pauseInTyping();
-    if (this.#holding !== holding) return false;
-    this.#holding = null;
-    return !holding.missed && document.activeElement === this.#body;
-  }
-
-  /** @param {string} column */
-  #isKey(column) {
-    return keyColumnsOf(this.#screen).includes(column);
-  }
-
-  #drawHead() {
-    const { columns, order } = this.#screen;
-    const focused = [...this.#head.cells].findIndex((cell) => cell.contains(document.activeElement));
-    const headings = columns.map((column) => {
-      const sorted = order?.column === column && (order.descending ? "descending" : "ascending");
-      const label = order ? button(column, () => this.#actions.sort(column), { title: "Sort by this column" }) : column;
-      return element(
-        "th",
-        { scope: "col", ariaSort: sorted || null },
-        label,
-        this.#isKey(column) && element("small", {}, "key"),
-      );
-    });
-    fill(this.#head, ...headings, this.#writable && element("th", { className: "row-action", ariaLabel: "Delete" }));
-    headings[focused]?.querySelector("button")?.focus();
-  }
-
-  /** @param {string} key */
-  #emptyLine(key) {
-    const cells = this.#screen.columns.map((column) =>
-      element("td", { tabIndex: -1, role: "gridcell", className: this.#isKey(column) ? "key" : "" }),
-    );
-    const ariaLabel = `Delete ${brief(key)}`;
-    const remove = button("×", () => this.#remove(this.#indexOf(key)), {
-      ariaLabel,
-      title: "Delete this row",
-      tabIndex: -1,
-    });
-    return element("tr", {}, ...cells, this.#writable && element("td", "row-action", remove));
-  }
-
-  /** @param {boolean} markChanges */
-  #drawCells(markChanges) {
-    const { key, columns, rows } = this.#screen;
-    rows.forEach((_, index) => {
-      const row = this.#rowAt(index);
-      const unsaved = [...this.#unsaved].filter((edit) => edit.key === keyOf({ key }, row));
-      columns.forEach((column, position) => {
-        const cell = this.#body.rows[index].cells[position];
-        if (cell.classList.contains("editing")) return;
-        cell.classList.toggle(
-          "saving",
-          unsaved.some((edit) => edit.column === column),
-        );
-        const text = brief(cellOf(row, column));
-        if (cell.textContent === text) return;
-        cell.textContent = text;
-        if (markChanges) cell.animate({ backgroundColor: ["var(--flash)", "transparent"] }, 2000);
-      });
-    });
+    this.#isAhead = false;
+    const key = [...this.rows.keys()][cell.parentElement.sectionRowIndex];
+    const { column } = this.#beside({ key, column: this.shape.columns[0] }, 0, cell.cellIndex);
+    if (key !== this.selected?.key || column !== this.selected.column) this.selected = { key, column };
   }
 
   /**
    * A row as the user sees it, with what they have typed.
-   * @param {number} index
+   * @param {string} key
    * @returns {Row}
    */
-  #rowAt(index) {
-    const row = this.#screen.rows[index];
-    const typed = [...this.#unsaved].filter((edit) => edit.key === keyOf(this.#screen, row));
-    return { ...row, ...Object.fromEntries(typed.map((edit) => [edit.column, edit.value])) };
+  #rowOf(key) {
+    const typed = this.unsaved.filter((edit) => edit.key === key);
+    return { ...this.rows.get(key), ...Object.fromEntries(typed.map(({ column, value }) => [column, value])) };
   }
 
-  /** @returns {HTMLTableCellElement | undefined} */
-  #cell() {
-    return this.#body.rows[this.#row]?.cells[this.#column];
-  }
-
-  /**
-   * Only the selected cell is a tab stop.
-   * @param {number} row
-   * @param {number} column
-   */
-  #select(row, column) {
-    this.#cell()?.setAttribute("tabindex", "-1");
-    this.#row = Math.max(0, Math.min(row, this.#screen.rows.length - 1));
-    this.#column = Math.max(0, Math.min(column, this.#screen.columns.length - 1));
-    this.#cell()?.setAttribute("tabindex", "0");
-  }
-
-  /**
-   * @param {number} rows
-   * @param {number} columns
-   */
-  #move(rows, columns) {
-    this.#select(this.#row + rows, this.#column + columns);
-    this.#cell()?.focus();
+  /** The selected cell, if it has the focus itself. */
+  #focused() {
+    return document.activeElement?.matches(`${BODY} [role=gridcell]`) ? this.selected : null;
   }
 
   /** @param {KeyboardEvent} event */
   #onKey(event) {
-    if (event.target === this.#body) return this.#onKeyWithoutCell(event);
-    if (event.target !== this.#cell()) return;
+    if (event.target === this.#body.current) return this.#onKeyWithoutCell(event);
+    const place = event.target === document.activeElement && this.#focused();
+    if (!place) return;
     if (this.#replacesCell(event)) {
       // The key goes on to the editor, and to no shortcut.
       event.stopPropagation();
-      return this.#edit(event.key === " ");
+      return this.#edit(place, event.key === " ");
     }
     if (event.altKey) return;
     const far = event.ctrlKey || event.metaKey ? Infinity : 0;
+    const move = (/** @type {number} */ down, /** @type {number} */ right) => () =>
+      this.#goTo(this.#beside(place, down, right));
     /** @type {Record<string, (() => unknown) | undefined>} */
     const effects = {
-      ArrowUp: () => this.#move(-1, 0),
-      ArrowDown: () => this.#move(1, 0),
-      ArrowLeft: () => this.#move(0, -1),
-      ArrowRight: () => this.#move(0, 1),
-      PageUp: () => this.#move(-ROWS_PER_JUMP, 0),
-      PageDown: () => this.#move(ROWS_PER_JUMP, 0),
-      Home: () => this.#move(-far, -Infinity),
-      End: () => this.#move(far, Infinity),
-      Enter: () => this.#edit(),
-      F2: () => this.#edit(),
-      Escape: () => this.#cell()?.blur(),
-      Delete: () => this.#remove(this.#row),
+      ArrowUp: move(-1, 0),
+      ArrowDown: move(1, 0),
+      ArrowLeft: move(0, -1),
+      ArrowRight: move(0, 1),
+      PageUp: move(-ROWS_PER_JUMP, 0),
+      PageDown: move(ROWS_PER_JUMP, 0),
+      Home: move(-far, -Infinity),
+      End: move(far, Infinity),
+      Enter: () => this.#edit(place),
+      F2: () => this.#edit(place),
+      Escape: () => leave(),
+      Delete: () => this.#isWritable && this.#remove(place.key),
     };
     if (effects[event.key]) event.preventDefault();
     effects[event.key]?.();
@@ -298,117 +210,192 @@ export class Grid {
    * @param {KeyboardEvent} event
    */
   #replacesCell(event) {
-    return this.#writable && (isTyping(event) || event.key === "Backspace");
+    return this.#isWritable && (isTyping(event) || event.key === "Backspace");
   }
 
   /** @param {KeyboardEvent} event */
   #onKeyWithoutCell(event) {
-    const below = this.#below && this.#cellAt(this.#below);
+    const below = this.#below;
     const isMove = MOVE.test(event.key);
     // After a move that went nowhere, the user may believe that they are on another cell.
     if (isMove) this.#below = null;
-    if (this.#holding && !MODIFIER.test(event.key)) this.#holding.missed = true;
-    if (this.#holding && (this.#replacesCell(event) || isMove || ACTION_ON_A_CELL.test(event.key))) {
-      toast("Nothing was saved: you began before the rows had come. Choose a cell.");
-    } else if (event.key === "ArrowDown" && below) below.focus();
+    if (this.#isAhead && (this.#replacesCell(event) || isMove || ACTION_ON_A_CELL.test(event.key))) {
+      toast(
+        "Nothing was saved: you began before the rows had come. Choose a cell: click it, or press Esc and then Tab.",
+      );
+    } else if (event.key === "ArrowDown" && below && this.#has(below)) this.#goTo(below);
     else if (this.#replacesCell(event) || event.key.startsWith("Arrow")) {
       toast("The cell that you had selected has left the list. Choose another: click it, or press Esc and then Tab.");
-    } else if (event.key === "Escape") this.#body.blur();
+    } else if (event.key === "Escape") leave();
     // Tab would go to a cell of another row, and the rest of the typing with it.
     else if (event.key !== "Tab") return;
     event.preventDefault();
   }
 
-  /**
-   * By name, since its old position may be another's by now.
-   * @param {{key: string, column: string}} place
-   * @returns {HTMLTableCellElement | undefined}
-   */
-  #cellAt({ key, column }) {
-    return this.#lines.get(key)?.cells[this.#screen.columns.indexOf(column)];
+  /** @param {string} key */
+  async #remove(key) {
+    const seen = this.#rowOf(key);
+    if (!(await this.#actions.mayRemove(key, seen))) return;
+    const place = { key, column: this.selected?.column ?? "" };
+    const nearby = this.rows.has(key) ? [0, 1, -1].map((down) => this.#beside(place, down, 0)) : [];
+    await afterWaiting(this.#actions.remove(key, seen), () => {
+      const next = nearby.find((other) => this.#has(other));
+      if (next) this.#goTo(next);
+    });
   }
 
-  /** @param {number} index */
-  async #remove(index) {
-    if (!this.#writable) return;
-    this.#removing = keyOf(this.#screen, this.#screen.rows[index]);
-    await this.#actions.remove(this.#removing, this.#rowAt(index));
-    this.#removing = null;
+  /** @param {Place} place */
+  #edit({ key, column }, bySpace = false) {
+    if (this.editor) return;
+    const seen = this.#rowOf(key);
+    this.editor = { key, column, seen, text: new TextBox(cellOf(seen, column)), bySpace };
+    focusOn(`${BODY} textarea`);
   }
 
   /**
-   * The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied.
-   * @param {boolean} bySpace which may have been meant to scroll, so that only Enter or Tab saves spaces alone
+   * @param {Editor} editor
+   * @param {boolean} keep
    */
-  #edit(bySpace = false) {
-    const cell = this.#cell();
-    if (this.#editing || !cell) return;
-    const seen = this.#rowAt(this.#row);
-    const column = this.#screen.columns[this.#column];
-    const key = keyOf(this.#screen, seen);
-    const readOnly = !this.#writable || this.#isKey(column);
-    const text = textBox(cellOf(seen, column), { readOnly, ariaLabel: `${column} of ${brief(key)}` });
-    const editor = text.view;
-    const close = (/** @type {boolean} */ keep) => {
-      editor.onblur = null;
-      if (document.activeElement === editor) cell.focus();
-      editor.remove();
-      cell.classList.remove("editing");
-      this.#editing = false;
-      if (keep && text.isChanged()) this.#save(key, seen, column, text.read());
-      const waiting = this.#waiting;
-      // After the click or the key that closed the editor has moved the focus.
-      if (waiting) setTimeout(() => this.#waiting === waiting && this.show(waiting));
+  async #close({ key, column, seen, text }, keep) {
+    this.editor = null;
+    // After the click or the key that closed the editor has moved the focus.
+    setTimeout(() => this.#waiting && this.show(this.#waiting));
+    if (!keep || !text.isChanged()) return;
+    const edit = { key, column, value: text.read() };
+    this.unsaved = [...this.unsaved, edit];
+    await this.#actions.save(key, seen, column, edit.value);
+    this.unsaved = this.unsaved.filter((other) => other !== edit);
+  }
+
+  /**
+   * @param {Content} drafts the rows that are being added
+   * @param {Map<string, EditMark>} [marks] by key
+   */
+  draw(drafts, marks) {
+    const [first] = this.rows.keys();
+    const stop =
+      this.selected && this.#has(this.selected) ? this.selected : { key: first, column: this.shape.columns[0] };
+    const onDblClick = () => {
+      const place = this.#focused();
+      if (place) this.#edit(place);
     };
-    guardTyping(editor, text.isChanged);
-    const left = currentView();
-    editor.onblur = () => {
-      // Another window, a question that opens meanwhile, or the end of the view is no sign that the typing is done.
-      if (!document.hasFocus() || document.querySelector("dialog[open]") || left.aborted) return;
-      close(!bySpace || text.read().trim() !== "");
-    };
-    editor.onkeydown = (event) => {
-      if (
-        event.isComposing ||
-        !["Enter", "Tab", "Escape"].includes(event.key) ||
-        (event.key === "Enter" && event.shiftKey)
-      )
-        return;
-      event.preventDefault();
-      close(event.key !== "Escape");
-      if (event.key === "Tab") this.#move(0, event.shiftKey ? -1 : 1);
-    };
-    this.#editing = true;
-    cell.classList.add("editing");
-    cell.append(editor);
-    editor.focus();
-    editor.select();
+    return element(
+      "table",
+      { class: "grid", role: "grid", "aria-label": "Rows" },
+      element("thead", {}, this.#drawHead()),
+      element("tbody", { class: "drafts", tabIndex: -1 }, drafts),
+      element(
+        "tbody",
+        {
+          key: "rows",
+          class: "rows",
+          ref: this.#body,
+          tabIndex: -1,
+          onKeyDown: (event) => this.#onKey(event),
+          onFocusIn: (event) => this.#onFocus(event),
+          onDblClick,
+        },
+        [...this.rows.keys()].map((key) => this.#drawLine(key, key === stop.key ? stop.column : null, marks?.get(key))),
+      ),
+    );
+  }
+
+  #drawHead() {
+    const { columns, order } = this.shape;
+    const headings = columns.map((column) =>
+      element(
+        "th",
+        {
+          key: column,
+          scope: "col",
+          "aria-sort": order?.column !== column ? undefined : order.descending ? "descending" : "ascending",
+        },
+        order
+          ? button(column, () => this.#actions.sort(column), { class: "repeats", title: "Sort by this column" })
+          : column,
+        keyColumnsOf(this.shape).includes(column) && element("small", {}, "key"),
+      ),
+    );
+    return element(
+      "tr",
+      {},
+      headings,
+      this.#isWritable && element("th", { class: "row-action", "aria-label": "Delete" }),
+    );
   }
 
   /**
    * @param {string} key
-   * @param {Row} seen
-   * @param {string} column
-   * @param {string} value
+   * @param {string | null} stop the column of the tab stop, if that is in this row
+   * @param {EditMark | undefined} mark
    */
-  async #save(key, seen, column, value) {
-    const edit = { key, column, value };
-    this.#unsaved.add(edit);
-    this.#drawCells(false);
-    await this.#actions.save(key, seen, column, value);
-    this.#unsaved.delete(edit);
-    // A held-back screen has the saved value; the one on display doesn't yet.
-    if (!this.#editing) this.show(this.#waiting ?? this.#screen);
-    else this.#screen = this.#withSaved(edit);
+  #drawLine(key, stop, mark) {
+    const row = this.#rowOf(key);
+    const keyColumns = keyColumnsOf(this.shape);
+    const saving = this.unsaved.filter((edit) => edit.key === key).map(({ column }) => column);
+    const held = !mark ? [] : mark.columns.length > 0 ? mark.columns : keyColumns;
+    const meaning = mark?.clash ? "Edited. An edit of this row clashes with the last file" : "Edited. Uploads keep it";
+    const cells = this.shape.columns.map((column) => {
+      const editor = this.editor?.key === key && this.editor.column === column && this.editor;
+      const [isKey, isHeld] = [keyColumns.includes(column), held.includes(column)];
+      const classes = [
+        isKey && "key",
+        isHeld && "edited",
+        isHeld && mark?.clash && "clash",
+        saving.includes(column) && "saving",
+        editor && "editing",
+      ];
+      return element(
+        "td",
+        {
+          key: column,
+          role: "gridcell",
+          tabIndex: column === stop ? 0 : -1,
+          class: classes.filter(Boolean).join(" "),
+          title: isHeld ? meaning : undefined,
+        },
+        brief(cellOf(row, column)),
+        editor && this.#drawEditor(editor, isKey),
+      );
+    });
+    const remove = { "aria-label": `Delete ${brief(key)}`, title: "Delete this row", tabIndex: -1 };
+    return element(
+      "tr",
+      { key },
+      cells,
+      this.#isWritable &&
+        element(
+          "td",
+          "row-action",
+          button("×", () => this.#remove(key), remove),
+        ),
+    );
   }
 
-  /** @param {{key: string, column: string}} edit */
-  #withSaved({ key, column }) {
-    const screen = this.#screen;
-    const saved = this.#waiting?.rows.find((row) => keyOf(screen, row) === key);
-    const rows = screen.rows.map((row) =>
-      saved && keyOf(screen, row) === key ? { ...row, [column]: cellOf(saved, column) } : row,
-    );
-    return { ...screen, rows };
+  /**
+   * The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied.
+   * @param {Editor} editor
+   * @param {boolean} isKey
+   */
+  #drawEditor(editor, isKey) {
+    const { key, column, text, bySpace } = editor;
+    const onBlur = () => {
+      // Another window, a question that opens meanwhile, or the end of the view is no sign that the typing is done.
+      if (this.editor !== editor || isDrawing() || !document.hasFocus() || app.dialogs.length > 0) return;
+      this.#close(editor, !bySpace || text.read().trim() !== "");
+    };
+    const onKeyDown = (/** @type {KeyboardEvent} */ event) => {
+      const ends = ["Tab", "Escape"].includes(event.key) || (event.key === "Enter" && !event.shiftKey);
+      if (event.isComposing || !ends) return;
+      event.preventDefault();
+      this.#close(editor, event.key !== "Escape");
+      this.#goTo(this.#beside(editor, 0, event.key !== "Tab" ? 0 : event.shiftKey ? -1 : 1));
+    };
+    return text.draw({
+      readOnly: !this.#isWritable || isKey,
+      "aria-label": `${column} of ${brief(key)}`,
+      onBlur,
+      onKeyDown,
+    });
   }
 }

@@ -1,18 +1,27 @@
 // The History tab: commits, newest first, with what each changed and the ways back.
 
 import { hasCode, read } from "./api.js";
-import { commitReport } from "./commit-report.js";
-import { inform } from "./dialogs.js";
-import { badge, button, element, emptyState, errorNote, fill, plainTable, tableRow } from "./dom.js";
+import { inspect } from "./commit-report.js";
+import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
 import { count, time } from "./format.js";
+import { Paged } from "./latest.js";
 import { restoreVersion, undoUpload } from "./restore.js";
 import { mayWrite } from "./session.js";
 import { changesText } from "./upload-report.js";
 
 const COMMITS_PER_PAGE = 50;
+const MAX_COUNTED_ROWS = 10_000;
 
-/** @typedef {import("./table.js").Table} Table */
+/**
+ * @typedef {import("./table.js").Table} Table
+ *
+ * @typedef {object} Page
+ * @property {(Commit & {summary: string})[]} commits
+ * @property {string | null} next_cursor
+ * @property {number} newest the first page's first version
+ * @property {number} lastWhole the last change of all rows, or 0 if it is on a later page. No earlier upload can be undone
+ */
 
 /** @type {Record<Commit["kind"], Parameters<typeof badge>>} */
 const KINDS = {
@@ -27,93 +36,110 @@ const KINDS = {
 /**
  * New commits are offered, not shown, since a list that moved under the pointer could restore the wrong version.
  * @param {Table} table
- * @param {AbortSignal} signal
+ * @returns {View}
  */
-export function historyTab(table, signal) {
-  const list = element("div", { className: "history", tabIndex: -1 }, element("p", "muted", "Loading…"));
-  /** @type {(string | null)[]} those of the pages so far, then that of the next */
-  let cursors = [null];
-  let newest = Infinity;
-  /** @type {Commit | undefined} only the last change of all rows can be undone */
-  let lastWhole;
+export function historyTab(table) {
+  /** @type {Paged<Page>} */
+  const pages = new Paged((cursor, earlier) => readHistory(table, cursor, earlier));
+  const reloadAfter = async (/** @type {Promise<boolean>} */ change) => (await change) && pages.restart();
 
-  const load = async (/** @type {number} */ index) => {
-    newer.disabled = older.disabled = true;
-    try {
-      /** @type {{commits: Commit[], next_cursor: string | null}} */
-      const page = await read(`${table.path}/history`, { query: { cursor: cursors[index], limit: COMMITS_PER_PAGE } });
-      cursors = [...cursors.slice(0, index + 1), page.next_cursor];
-      if (index === 0) {
-        newest = page.commits[0].version;
-        lastWhole = undefined;
-      }
-      lastWhole ??= page.commits.find(({ kind }) => kind !== "edit");
-      fill(list, plainTable(["Version", "Change", "Rows", "Time", "Token", "Actions"], page.commits.map(line)));
-      newer.disabled = index === 0;
-      older.disabled = !page.next_cursor;
-    } catch (error) {
-      fill(list, hasCode(error, "table_not_found") ? emptyState("No history yet") : errorNote(error));
-    }
-    announce();
-    if (document.activeElement === document.body) list.focus();
-  };
-  const reloadAfter = async (/** @type {Promise<boolean>} */ change) => (await change) && load(0);
-
-  const line = (/** @type {Commit} */ commit) => {
+  const line = (/** @type {Page["commits"][number]} */ commit, /** @type {Page} */ { newest, lastWhole }) => {
     const { version, kind, upload } = commit;
     const action = (/** @type {string} */ label, /** @type {() => unknown} */ run) =>
-      button(label, run, { className: "quiet", ariaLabel: `${label} version ${version}` });
-    const readable = kind !== "drop" && version >= (table.description?.oldest_version ?? 0);
-    const undoable = mayWrite() && upload !== null && version === lastWhole?.version;
-    const actions = element(
-      "div",
-      "actions",
-      ["edit", "replace", "restore"].includes(kind) &&
-        action("Inspect", () => inform(`Version ${version}`, commitReport(table, commit))),
-      readable && action("Export", () => offerExport(table, version)),
-      readable &&
-        mayWrite() &&
-        version < newest &&
-        action("Restore", () => reloadAfter(restoreVersion(table, version, newest))),
-      undoable && action("Undo", () => reloadAfter(undoUpload(table, upload, version))),
-    );
+      button(label, run, { class: "quiet", "aria-label": `${label} version ${version}` });
+    const isReadable = kind !== "drop" && version >= (table.description?.oldest_version ?? 0);
     return tableRow(
+      version,
       element("strong", {}, `${version}`),
-      badge(...KINDS[kind]),
-      rowsOf(commit),
+      kind === "edit" && upload ? badge("upload as edits", "info") : badge(...KINDS[kind]),
+      commit.summary,
       time(commit.time),
       element("span", { title: commit.token }, commit.token_names.join(", ")),
-      actions,
+      actions(
+        ["edit", "replace", "restore"].includes(kind) && action("Inspect", () => inspect(table, commit)),
+        isReadable && action("Export", () => offerExport(table, version)),
+        isReadable &&
+          mayWrite() &&
+          version < newest &&
+          action("Restore", () => reloadAfter(restoreVersion(table, version, newest))),
+        mayWrite() && upload && version >= lastWhole && action("Undo", () => reloadAfter(undoUpload(table, upload))),
+      ),
     );
   };
 
-  const newer = button("‹", () => load(cursors.length - 3), { ariaLabel: "Newer versions", ariaKeyShortcuts: "[" });
-  const older = button("›", () => load(cursors.length - 1), { ariaLabel: "Older versions", ariaKeyShortcuts: "]" });
-  const news = button("", () => load(0), { className: "primary" });
-  const announce = () => {
-    news.hidden = table.version <= newest;
-    news.textContent = `Show ${count(table.version - newest, "new version")}`;
+  const draw = () => {
+    if (hasCode(pages.failure, "table_not_found")) return emptyState("No history yet");
+    const newest = pages.page?.newest ?? Infinity;
+    const unseen = table.version - newest;
+    return element(
+      "div",
+      { class: "stack history", tabIndex: -1 },
+      element(
+        "div",
+        "toolbar",
+        element("span", "muted", "Going back makes a new version, which counts as an upload."),
+        actions(
+          unseen > 0 &&
+            button(`Show ${count(unseen, "new version")}`, () => pages.restart(), { key: "news", class: "primary" }),
+          mayWrite() &&
+            button("Restore by number", () => reloadAfter(restoreVersion(table, null, newest)), {
+              disabled: !pages.page,
+            }),
+          pager(pages, ["Newer versions", "Older versions"]),
+        ),
+      ),
+      whenLoaded(pages, ({ page }) =>
+        plainTable(
+          ["Version", "Change", "Rows", "Time", "By", "Actions"],
+          page.commits.map((commit) => line(commit, page)),
+        ),
+      ),
+    );
   };
-  table.watch(announce, signal);
-  load(0);
-  const byNumber =
-    mayWrite() &&
-    button("Restore by number", () => newest < Infinity && reloadAfter(restoreVersion(table, null, newest)));
-  const hint = element("span", "muted", "Going back makes a new version, which counts as an upload.");
-  return element(
-    "div",
-    "stack",
-    element("div", "toolbar", hint, element("div", "actions", news, byNumber, newer, older)),
-    list,
-  );
+  return { draw };
 }
 
-/** @param {Commit} commit */
-function rowsOf(commit) {
+/**
+ * @param {Table} table
+ * @param {string | null} cursor
+ * @param {Page} [earlier]
+ * @returns {Promise<Page>}
+ */
+async function readHistory(table, cursor, earlier) {
+  const { commits, next_cursor } = await table.history(cursor, COMMITS_PER_PAGE);
+  return {
+    commits: await Promise.all(commits.map(async (commit) => ({ ...commit, summary: await summaryOf(table, commit) }))),
+    next_cursor,
+    newest: earlier?.newest ?? commits[0].version,
+    lastWhole: earlier?.lastWhole || (commits.find(({ kind }) => kind !== "edit")?.version ?? 0),
+  };
+}
+
+/**
+ * A commit's `rows` are those of its file. A restore brings back edits too, so its rows are counted where that is quick.
+ * @param {Table} table
+ * @param {Commit} commit
+ */
+async function summaryOf(table, commit) {
   const { kind, inserts, deletes, rows } = commit;
   const changes = changesText(commit);
-  if (kind === "replace" || kind === "restore") return count(rows, "row") + (changes ? `: ${changes}` : "");
-  return [inserts > 0 && `${count(inserts, "row")} written`, deletes > 0 && `${count(deletes, "row")} deleted`]
-    .filter(Boolean)
-    .join(", ");
+  if (kind === "replace") return `A file of ${count(rows, "row")}${changes ? `: ${changes}` : ""}`;
+  if (kind === "restore") {
+    const counted = await countRows(table, commit).catch(() => null);
+    return counted === null ? `A file of ${count(rows, "row")}, and the edits on it` : count(counted, "row");
+  }
+  const edits = [inserts > 0 && `${count(inserts, "row")} written`, deletes > 0 && `${count(deletes, "row")} deleted`];
+  return changes ?? edits.filter(Boolean).join(", ");
+}
+
+/**
+ * @param {Table} table
+ * @param {Commit} commit
+ */
+async function countRows({ path, description }, { version, rows }) {
+  if (description?.version === version) return description.rows;
+  if (rows > MAX_COUNTED_ROWS || version < (description?.oldest_version ?? 0)) return null;
+  /** @type {RowPage} */
+  const page = await read(`${path}/rows`, { query: { version, limit: MAX_COUNTED_ROWS } });
+  return page.next_cursor ? null : page.rows.length;
 }

@@ -1,7 +1,8 @@
-// Single-key shortcuts. A control declares its own with `ariaKeyShortcuts`.
+// Single-key shortcuts. A control declares its own with `aria-keyshortcuts`.
 
 import { inform } from "./dialogs.js";
 import { element } from "./dom.js";
+import { focusOn } from "./focus.js";
 
 const SHORTCUTS = [
   ["↑ ↓ ← →", "Move between cells"],
@@ -25,11 +26,11 @@ export function showShortcuts() {
     element("dt", {}, ...keys.split(" ").map((key) => element("kbd", {}, key))),
     element("dd", {}, effect),
   ]);
-  inform("Keyboard", element("dl", "shortcuts", ...entries));
+  inform("Keyboard", () => element("dl", "shortcuts", ...entries));
 }
 
 /**
- * A key press as `ariaKeyShortcuts` spells it. Alt counts only with letters and digits, since some layouts need it,
+ * A key press as `aria-keyshortcuts` spells it. Alt counts only with letters and digits, since some layouts need it,
  * or AltGr, for signs such as brackets.
  * @param {KeyboardEvent} event
  */
@@ -50,13 +51,10 @@ export function isTyping(event) {
 addEventListener("keydown", (event) => {
   const typing = event.target instanceof Element && event.target.closest("input, textarea, select, dialog");
   if (typing || event.defaultPrevented) return;
-  const control = document.querySelector(`[aria-keyshortcuts="${CSS.escape(chordOf(event))}"]:not([hidden])`);
+  const selector = `[aria-keyshortcuts="${CSS.escape(chordOf(event))}"]`;
+  const control = document.querySelector(selector);
   if (!(control instanceof HTMLElement)) return;
   event.preventDefault();
-  if (control instanceof HTMLInputElement) {
-    control.focus();
-    control.select();
-  } else {
-    control.click();
-  }
+  if (control instanceof HTMLInputElement) focusOn(selector);
+  else control.click();
 });

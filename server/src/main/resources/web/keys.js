@@ -26,8 +26,8 @@ export function keyOf(shape, row) {
  * @param {{key: KeyColumns}} shape
  * @param {Row[]} rows
  */
-export function distinctRows(shape, rows) {
-  return [...new Map(rows.map((row) => [keyOf(shape, row), row])).values()];
+export function rowsByKey(shape, rows) {
+  return new Map(rows.map((row) => [keyOf(shape, row), row]));
 }
 
 /**

@@ -1,7 +1,8 @@
 // What leaving would cut short: work under way, and text that was typed but not saved.
 
 import { confirm } from "./dialogs.js";
-import { element } from "./dom.js";
+import { paragraph } from "./dom.js";
+import { app } from "./store.js";
 
 let unfinished = 0;
 let free = false;
@@ -18,38 +19,35 @@ export function guardAgainstLeaving(work) {
 
 export const hasWorkUnderWay = () => unfinished > 0;
 
-/**
- * Has the user asked before they leave, while the element is on the page and holds typed text.
- * @param {HTMLElement} holder which is `ariaBusy` while a save of its text is under way
- * @param {() => boolean} isUnsaved
- * @returns {() => void} to call when something other than typing changes the answer
- */
-export function guardTyping(holder, isUnsaved) {
-  const mark = () => holder.classList.toggle("unsaved", isUnsaved());
-  holder.addEventListener("input", mark);
-  return mark;
-}
+const QUESTIONS = {
+  unsaved: ["Discard what you typed?", "Discard", "Keep editing", "It isn't saved yet."],
+  saving: [
+    "Leave while it is being saved?",
+    "Leave",
+    "Stay",
+    "Leaving doesn't take back what you have sent. Anything that you typed but didn't send is discarded.",
+  ],
+  sending: [
+    "Something is still being sent",
+    "Stop it",
+    "Wait",
+    "An edit or an upload that isn't saved yet may be lost.",
+  ],
+};
 
-const hasUnsavedText = () => document.querySelector(".unsaved") !== null;
+/** @param {string[]} question */
+function ask([title, accept, decline, text]) {
+  return confirm({ title, accept, decline, danger: true, wary: true }, () => paragraph(text));
+}
 
 /** Whether the view may be replaced. Work under way carries on elsewhere in the page. */
 export async function mayLeaveView() {
-  if (document.querySelector(".unsaved[aria-busy]")) return mayLeaveSave();
-  const question = { title: "Discard what you typed?", accept: "Discard", decline: "Keep editing" };
-  const text = element("p", {}, "It isn't saved yet.");
-  return !hasUnsavedText() || confirm({ ...question, danger: true, unasked: true }, text);
-}
-
-function mayLeaveSave() {
-  const question = { title: "Leave while it is being saved?", accept: "Leave", decline: "Stay" };
-  const text = "Leaving doesn't take back what you have sent. Anything that you typed but didn't send is discarded.";
-  return confirm({ ...question, danger: true, unasked: true }, element("p", {}, text));
+  const typing = app.view?.typing?.();
+  return !typing || ask(QUESTIONS[typing]);
 }
 
 export async function mayLeavePage() {
-  const question = { title: "Something is still being sent", accept: "Stop it", decline: "Wait" };
-  const text = element("p", {}, "An edit or an upload that hasn't committed may be lost.");
-  return (await mayLeaveView()) && (unfinished === 0 || confirm({ ...question, danger: true, unasked: true }, text));
+  return (await mayLeaveView()) && (unfinished === 0 || ask(QUESTIONS.sending));
 }
 
 /** Nothing may keep a session that has ended on screen. */
@@ -58,5 +56,5 @@ export function leaveFreely() {
 }
 
 addEventListener("beforeunload", (event) => {
-  if (!free && (unfinished > 0 || hasUnsavedText())) event.preventDefault();
+  if (!free && (unfinished > 0 || app.view?.typing?.())) event.preventDefault();
 });

@@ -1,16 +1,20 @@
-// Recognises a table's export that was changed by hand. Its name holds the table and the version, but another tenant's
-// export has the same. So the file must also be, for the most part, that version of this table.
+// Signs that a file was made from one of its table's exports. None is proof: people rename files, and another tenant's
+// export has the same name. So the page asks wherever a wrong guess would cost something.
 
 import { ApiError } from "./api.js";
+import { differs } from "./changes.js";
 import { listEdits } from "./held-edits.js";
 import { runUpload } from "./upload-run.js";
 
 const EXPORTS_ITEM = "almanac.exports";
 const REMEMBERED_EXPORTS = 200;
+const REMEMBERED_MILLIS = 30 * 86_400_000;
+const SEARCHED_COMMITS = 1000;
+const COMPARED_UPLOADS = 3;
 
 /** @typedef {import("./table.js").Table} Table */
 
-/** @returns {{tenant: string, name: string, version: number}[]} */
+/** @returns {{tenant: string, name: string, version: number, at?: number}[]} */
 const pastExports = () => JSON.parse(localStorage.getItem(EXPORTS_ITEM) ?? "[]");
 
 /**
@@ -18,8 +22,22 @@ const pastExports = () => JSON.parse(localStorage.getItem(EXPORTS_ITEM) ?? "[]")
  * @param {number} version
  */
 export function noteExport({ tenant, name }, version) {
-  const all = [...pastExports(), { tenant, name, version }];
+  const all = [...pastExports(), { tenant, name, version, at: Date.now() }];
   localStorage.setItem(EXPORTS_ITEM, JSON.stringify(all.slice(-REMEMBERED_EXPORTS)));
+}
+
+/**
+ * The versions that this browser has exported lately, or that the table still has.
+ * @param {Table} table
+ */
+export function exportedHere({ tenant, name, version: latest, description }) {
+  const versions = pastExports()
+    .filter((past) => past.tenant === tenant && past.name === name && past.version <= latest)
+    .filter(
+      ({ version, at = 0 }) => at > Date.now() - REMEMBERED_MILLIS || version >= (description?.oldest_version ?? 0),
+    )
+    .map(({ version }) => version);
+  return [...new Set(versions)];
 }
 
 /**
@@ -43,11 +61,12 @@ export function versionInName(table, file) {
  * @param {File} file
  * @param {string} format
  * @param {number} version
+ * @param {AbortSignal} cancelled
  */
-export async function isMostly(table, file, format, version) {
+export async function isMostly(table, file, format, version, cancelled) {
   const options = { format, as_edits: true, base: version, dry_run: true };
   /** @type {{previous_rows?: number, changed?: number, removed?: number}} */
-  const counts = await runUpload(table, file, options, () => {}, new AbortController().signal).catch(
+  const counts = await runUpload(table, file, options, () => {}, cancelled).catch(
     // A conflict with later edits has the counts too.
     (error) => (error instanceof ApiError ? Object(error.problem) : {}),
   );
@@ -66,4 +85,25 @@ export async function mayHaveEdits(table) {
   } catch {
     return true;
   }
+}
+
+/**
+ * A recent upload whose changes a file would take back, going by its preview's samples. This needs no name, and finds
+ * an export that was made elsewhere.
+ * @param {Table} table
+ * @param {Preview} preview
+ */
+export async function uploadTakenBack(table, { samples, created, mode }) {
+  if (created || mode === "edits" || samples.length === 0) return undefined;
+  const keys = samples.map(({ key }) => key);
+  const { commits } = await table.history(null, SEARCHED_COMMITS);
+  const uploads = commits.filter(
+    ({ kind, version }) => kind === "replace" && version > (table.description?.oldest_version ?? 0),
+  );
+  for (const commit of uploads.slice(0, COMPARED_UPLOADS)) {
+    const [was, became] = await Promise.all([commit.version - 1, commit.version].map((at) => table.rowsAt(at, keys)));
+    const rows = samples.filter(({ after }, at) => differs(was[at], became[at]) && !differs(was[at], after));
+    if (rows.length > 0) return { commit, keys: rows.map(({ key }) => key) };
+  }
+  return undefined;
 }

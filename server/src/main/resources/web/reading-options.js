@@ -1,38 +1,48 @@
-// The controls for how a file is read. A refusal names the one that it needs.
+// The controls for how a CSV file is read. A refusal names the one that it needs.
 
-import { element, field, select } from "./dom.js";
+import { element } from "./dom.js";
+import { field, input, select } from "./forms.js";
+import { state } from "./store.js";
 
-/** By the name that the API gives each option. */
-export function readingControls() {
-  const text = (/** @type {string} */ placeholder) => element("input", { placeholder, spellcheck: false });
-  return {
-    delimiter: select({ "": "Detect", comma: "Comma", semicolon: "Semicolon", tab: "Tab", bar: "Bar" }),
-    charset: text("utf-8"),
-    columns: text("The header's"),
-    skip_lines: element("input", { type: "number", min: "0", placeholder: "Detect" }),
-    comment: text("None"),
-    trailing_comments: select({ "": "Ask if in doubt", skip: "Starts a comment", keep: "Is text" }),
-    trim: select({ "": "Ask if in doubt", true: "Are padding", false: "Belong to values" }),
-    quote: select({ "": "Enclose cells", none: "Are plain text" }),
-    escape: select({ "": "Are plain text", backslash: "Escape" }),
-    report_lines: select({ "": "Detect", skip: "Leave out", keep: "Keep as rows" }),
-  };
-}
+/** By the name that the API gives each. */
+export const readingOptions = () =>
+  state({
+    delimiter: "",
+    charset: "",
+    columns: "",
+    skip_lines: "",
+    comment: "",
+    trailing_comments: "",
+    trim: "",
+    quote: "",
+    escape: "",
+    report_lines: "",
+  });
 
-/** @param {ReturnType<typeof readingControls>} controls */
-export function readingFields(controls) {
+/** @param {ReturnType<typeof readingOptions>} options */
+export function readingFields(options) {
+  const separators = { "": "Detect", comma: "Comma", semicolon: "Semicolon", tab: "Tab", bar: "Bar" };
   return element(
     "div",
     "fields",
-    field("Separator", controls.delimiter),
-    field("Charset", controls.charset),
-    field("Columns, if no header", controls.columns),
-    field("Lines above the header", controls.skip_lines),
-    field("Comments start with", controls.comment),
-    field("That mark after a space", controls.trailing_comments),
-    field("Spaces around cells", controls.trim),
-    field("Quotes", controls.quote),
-    field("Backslashes", controls.escape),
-    field("Extra headers, footers", controls.report_lines),
+    field("Separator", select(options, "delimiter", separators)),
+    field("Charset", input(options, "charset", { placeholder: "utf-8" })),
+    field("Columns, if no header", input(options, "columns", { placeholder: "The header's" })),
+    field("Lines above the header", input(options, "skip_lines", { type: "number", min: 0, placeholder: "Detect" })),
+    field("Comments start with", input(options, "comment", { placeholder: "None" })),
+    field(
+      "That mark after a space",
+      select(options, "trailing_comments", { "": "Ask if in doubt", skip: "Starts a comment", keep: "Is text" }),
+    ),
+    field(
+      "Spaces around cells",
+      select(options, "trim", { "": "Ask if in doubt", true: "Are padding", false: "Belong to values" }),
+    ),
+    field("Quotes", select(options, "quote", { "": "Enclose cells", none: "Are plain text" })),
+    field("Backslashes", select(options, "escape", { "": "Are plain text", backslash: "Escape" })),
+    field(
+      "Extra headers, footers",
+      select(options, "report_lines", { "": "Detect", skip: "Leave out", keep: "Keep as rows" }),
+    ),
   );
 }

@@ -3,8 +3,8 @@
 
 import { hasCode, persist, readTagged } from "./api.js";
 import { changesTable } from "./changes.js";
-import { interrupt } from "./dialogs.js";
-import { element } from "./dom.js";
+import { confirm } from "./dialogs.js";
+import { element, paragraph } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isOwnRow } from "./keys.js";
 import { heldColumns } from "./undo.js";
@@ -61,7 +61,7 @@ export function saveCell(table, key, seen, column, value) {
         accept: "Add it back",
         decline: "Leave it deleted",
       };
-      if (!(await interrupt(question, changesTable([{ key, before: null, after: body }])))) return null;
+      if (!(await confirm(question, () => changesTable([{ key, before: null, after: body }])))) return null;
       const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
       return { version, replaced: before, wasHeld: true };
     }
@@ -92,18 +92,15 @@ function prefersOwn(table, key, column, before, theirs, own) {
     element("dt", {}, label),
     element("dd", {}, value),
   ]);
-  return interrupt(
-    { title: "Someone changed this cell", table, accept: "Save mine", decline: "Keep theirs" },
-    element(
-      "p",
-      {},
+  return confirm({ title: "Someone changed this cell", table, accept: "Save mine", decline: "Keep theirs" }, () => [
+    paragraph(
       element("strong", {}, column),
       " of ",
       element("strong", {}, brief(key)),
       " changed while you were editing it.",
     ),
     element("dl", "versions", ...values),
-  );
+  ]);
 }
 
 /**
@@ -115,7 +112,8 @@ function prefersOwn(table, key, column, before, theirs, own) {
 export function addRow(table, key, row) {
   return onCurrentRow(table, key, async (existing, headers) => {
     const question = { title: "That key already has a row", table, accept: "Replace it", danger: true };
-    if (existing && !(await interrupt(question, changesTable([{ key, before: existing, after: row }])))) return null;
+    if (existing && !(await confirm(question, () => changesTable([{ key, before: existing, after: row }]))))
+      return null;
     return table.commit("PUT", ROW, { query: { key }, body: row, headers });
   });
 }
@@ -137,7 +135,7 @@ export function deleteRow(table, key, seen) {
       decline: "Keep it",
       danger: true,
     };
-    if (changed && !(await interrupt(question, changesTable([{ key, before: seen, after: row }])))) return null;
+    if (changed && !(await confirm(question, () => changesTable([{ key, before: seen, after: row }])))) return null;
     const held = await heldColumns(table, key);
     return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, held };
   });

@@ -1,6 +1,7 @@
 // The token and what it may do. Signing out ends the sessions of all the browser's tabs.
 
 import { hasWorkUnderWay, leaveFreely } from "./leaving.js";
+import { app, drawNow } from "./store.js";
 
 const TOKEN_ITEM = "almanac.token";
 /** All tabs share its value until one signs out. Each keeps a copy, so even a tab that was asleep then can tell. */
@@ -17,21 +18,23 @@ if (sessionStorage.getItem(VISIT_ITEM) && !isSameVisit()) forgetTab();
 
 export const session = {
   token: sessionStorage.getItem(TOKEN_ITEM) ?? localStorage.getItem(TOKEN_ITEM) ?? "",
-  /** @type {Grant | null} null until the token has been accepted, and once the session has ended */
-  grant: null,
 };
 
 export function isAdmin() {
-  return session.grant?.access === "admin";
+  return app.grant?.access === "admin";
 }
 
 export function mayWrite() {
-  return isAdmin() || session.grant?.access === "write";
+  return isAdmin() || app.grant?.access === "write";
 }
 
-/** @param {Grant} grant */
-export function beginSession(grant) {
-  session.grant = grant;
+/**
+ * @param {string} token
+ * @param {Grant} grant
+ */
+export function beginSession(token, grant) {
+  session.token = token;
+  app.grant = grant;
   const visit = localStorage.getItem(VISIT_ITEM) ?? crypto.getRandomValues(new Uint32Array(2)).join("-");
   localStorage.setItem(VISIT_ITEM, visit);
   sessionStorage.setItem(VISIT_ITEM, visit);
@@ -66,12 +69,14 @@ export function signOut() {
  * @param {string} [notice] for the sign-in form
  */
 export function endSession(notice) {
-  if (!session.grant) return;
+  if (!app.grant) return;
   forgetToken();
   if (notice) sessionStorage.setItem(NOTICE_ITEM, hasWorkUnderWay() ? `${notice} ${CUT_SHORT}` : notice);
   session.token = "";
-  session.grant = null;
-  document.body.replaceChildren();
+  app.grant = app.view = null;
+  app.dialogs = [];
+  app.toasts = [];
+  drawNow();
   leaveFreely();
   location.reload();
 }

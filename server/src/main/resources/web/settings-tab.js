@@ -1,17 +1,23 @@
 // The Settings tab: the number of copies, the defaults of uploads, erasing the history, and dropping the table.
 
-import { OutcomeUnknown, write } from "./api.js";
-import { confirm, confirmByName, toast, toastError } from "./dialogs.js";
-import { button, choice, element, emptyState, field, form, plainTable, select, tableRow } from "./dom.js";
-import { guardAgainstLeaving, guardTyping } from "./leaving.js";
+import { hasCode, write } from "./api.js";
+import { confirm, confirmByName } from "./dialogs.js";
+import { actions, button, element, emptyState, paragraph, plainTable, tableRow } from "./dom.js";
+import { checkbox, choice, field, form, input, select } from "./forms.js";
+import { guardAgainstLeaving } from "./leaving.js";
+import { State, state } from "./store.js";
 import { inTurn } from "./timing.js";
+import { toast, toastError } from "./toasts.js";
 import { ON_CLASH } from "./upload-options.js";
 import { currentView, goOn } from "./view.js";
 
-/** @typedef {import("./table.js").Table} Table */
-/** @typedef {{name: string, own: unknown}} Change */
+/**
+ * @typedef {import("./table.js").Table} Table
+ * @typedef {keyof Settings} Name
+ * @typedef {{name: Name, own: string | boolean, seen: string | boolean}} Change as its field shows it, and showed it before
+ */
 
-/** @type {Record<string, string>} by the name that the API gives each setting */
+/** @type {Record<Name, string>} */
 const LABELS = {
   copies: "Serving copies",
   on_clash: "When an edit and a file clash",
@@ -21,165 +27,154 @@ const LABELS = {
 };
 
 /**
- * @typedef {object} Saving
- * @property {ReturnType<typeof inTurn>} saves
- * @property {Set<Change[]>} underWay saves that haven't ended. Their fields count as touched, even if they are put back
+ * By the table's path, since a save outlasts its form.
+ * @type {Map<string, {inTurn: ReturnType<typeof inTurn>, underWay: Change[]}>}
  */
-
-/** @type {Map<string, Saving>} by the table's path, since a save outlasts its form */
 const savings = new Map();
 
-/**
- * @param {Table} table
- * @param {AbortSignal} signal
- */
-export function settingsTab(table, signal) {
-  if (!table.description) return emptyState("There is no such table");
-  const card = (/** @type {string} */ text, /** @type {string} */ label, /** @type {typeof drop} */ run) =>
-    element(
+/** A field shows what was typed, or else what is being saved, or else what the table has. Only what was typed is sent. */
+export class SettingsTab extends State {
+  /** @type {Change[]} */
+  typed = [];
+  #table;
+  #saving;
+
+  /** @param {Table} table */
+  constructor(table) {
+    super();
+    this.#table = table;
+    this.#saving = savings.get(table.path) ?? state({ inTurn: inTurn(), underWay: /** @type {Change[]} */ ([]) });
+    savings.set(table.path, this.#saving);
+  }
+
+  typing() {
+    if (this.#saving.underWay.length > 0) return "saving";
+    return this.typed.length > 0 ? "unsaved" : undefined;
+  }
+
+  /**
+   * What the controls read and set.
+   * @param {Settings} settings
+   */
+  #fields(settings) {
+    const stored = { ...settings, copies: `${settings.copies}`, settle_hours: `${settings.settle_hours}` };
+    const lastOf = (/** @type {Change[]} */ changes, /** @type {Name} */ name) =>
+      changes.findLast((change) => change.name === name);
+    const untouched = (/** @type {Name} */ name) => lastOf(this.#saving.underWay, name)?.own ?? stored[name];
+    return new Proxy(stored, {
+      get: (_, /** @type {Name} */ name) => lastOf(this.typed, name)?.own ?? untouched(name),
+      set: (_, /** @type {Name} */ name, own) => {
+        const seen = lastOf(this.typed, name)?.seen ?? untouched(name);
+        const others = this.typed.filter((change) => change.name !== name);
+        this.typed = own === untouched(name) ? others : [...others, { name, own, seen }];
+        return true;
+      },
+    });
+  }
+
+  async #save() {
+    const saving = this.#saving;
+    const changes = this.typed;
+    this.typed = [];
+    saving.underWay = [...saving.underWay, ...changes];
+    const isSaved = await guardAgainstLeaving(saving.inTurn(() => send(this.#table, changes))).catch(toastError);
+    saving.underWay = saving.underWay.filter((change) => !changes.includes(change));
+    if (isSaved) return toast("Settings saved");
+    const later = [...this.typed, ...saving.underWay].map(({ name }) => name);
+    this.typed = [...changes.filter(({ name }) => !later.includes(name)), ...this.typed];
+  }
+
+  draw() {
+    const table = this.#table;
+    if (!table.description) return emptyState("There is no such table");
+    const fields = this.#fields(table.description.settings);
+    const card = (/** @type {string} */ text, /** @type {string} */ label, /** @type {typeof drop} */ run) =>
+      element("div", "card stack", paragraph(text), actions(button(label, () => run(table), { class: "danger" })));
+    return element(
       "div",
-      "card stack",
-      element("p", {}, text),
-      element(
-        "div",
-        "actions",
-        button(label, () => run(table), { className: "danger" }),
+      "stack narrow",
+      form(
+        () => this.#save(),
+        { class: "card stack", "aria-busy": this.typing() === "saving" || undefined },
+        field(
+          LABELS.copies,
+          input(fields, "copies", { type: "number", min: 1, required: true }),
+          "More copies answer more lookups. A node holds at most one.",
+        ),
+        field(
+          LABELS.on_clash,
+          select(fields, "on_clash", ON_CLASH),
+          "A clash is an edit whose value a later file also changed.",
+        ),
+        field(
+          LABELS.settle_hours,
+          input(fields, "settle_hours", { type: "number", min: 0, step: "any", required: true }),
+          "Once files have agreed with an edit for this long, it ends, and the cell follows the file again.",
+        ),
+        choice(
+          checkbox(fields, "allow_shrink"),
+          LABELS.allow_shrink,
+          "Otherwise a file that has under half the rows, or looks cut, is refused.",
+        ),
+        choice(
+          checkbox(fields, "overwrite_edits"),
+          LABELS.overwrite_edits,
+          "For a table whose file is always the whole truth.",
+        ),
+        actions(element("button", "primary", "Save")),
+      ),
+      card("Purging erases the history and the rows that were deleted. Today's rows stay.", "Purge history", purge),
+      card(
+        "Dropping the table makes its lookups fail at once. While its history lasts, it can be restored.",
+        "Drop table",
+        drop,
       ),
     );
-  return element(
-    "div",
-    "stack narrow",
-    settingsForm(table, signal),
-    card("Purging erases the history and the rows that were deleted. Today's rows stay.", "Purge history", purge),
-    card(
-      "Dropping the table makes its lookups fail at once. While its history lasts, it can be restored.",
-      "Drop table",
-      drop,
-    ),
-  );
+  }
 }
 
 /**
- * Fields that the user hasn't touched follow the table, and only the others are sent.
+ * Compares the settings with what the user saw, then saves on condition that they are still those.
  * @param {Table} table
- * @param {AbortSignal} signal
+ * @param {Change[]} changes
+ * @returns {Promise<boolean>} false if the user gave way to a colleague
  */
-function settingsForm(table, signal) {
-  const controls = {
-    copies: element("input", { type: "number", min: "1", required: true }),
-    on_clash: select(ON_CLASH),
-    settle_hours: element("input", { type: "number", min: "0", step: "any", required: true }),
-    allow_shrink: element("input", { type: "checkbox" }),
-    overwrite_edits: element("input", { type: "checkbox" }),
-  };
-  /** @type {Record<string, unknown>} each setting as it was when its field last showed it */
-  const seen = {};
-  const saving = savings.get(table.path) ?? { saves: inTurn(), underWay: new Set() };
-  savings.set(table.path, saving);
-  const { saves, underWay } = saving;
-  const lastSent = (/** @type {string} */ name) => [...underWay].flat().findLast((change) => change.name === name);
-  const isBeingSaved = (/** @type {string} */ name) => lastSent(name) !== undefined;
-  const touched = () =>
-    Object.entries(controls).filter(
-      ([name, control]) => name in seen && (entered(control) !== seen[name] || isBeingSaved(name)),
-    );
-  const stored = (/** @type {string} */ name) =>
-    table.description?.settings[/** @type {keyof typeof controls} */ (name)];
-
-  const follow = () => {
-    for (const [name, control] of Object.entries(controls)) {
-      const value = lastSent(name)?.own ?? stored(name);
-      const isUsers = isBeingSaved(name) || (entered(control) !== seen[name] && entered(control) !== value);
-      if (value === undefined || value === seen[name] || (name in seen && isUsers)) continue;
-      seen[name] = value;
-      Object.assign(control, typeof value === "boolean" ? { checked: value } : { value });
-    }
-    view.ariaBusy = underWay.size > 0 ? "true" : null;
-    markUnsaved();
-  };
-  const save = async () => {
-    const changes = touched().map(([name, control]) => ({ name, own: entered(control) }));
-    underWay.add(changes);
-    view.ariaBusy = "true";
-    await guardAgainstLeaving(saves(() => send(changes))).catch(toastError);
-    underWay.delete(changes);
-    follow();
-  };
-  /** Those that the table doesn't have now. */
-  const lacking = async (/** @type {Change[]} */ changes) => {
+async function send(table, changes) {
+  const asStored = (/** @type {Name} */ name, /** @type {unknown} */ shown) =>
+    name === "copies" || name === "settle_hours" ? Number(shown) : shown;
+  const body = Object.fromEntries(changes.map(({ name, own }) => [name, asStored(name, own)]));
+  const known = Object.fromEntries(changes.map(({ name, seen }) => [name, asStored(name, seen)]));
+  for (let isSaved = changes.length === 0; ; ) {
     await table.refresh();
-    if (table.failure) throw table.failure;
-    return changes
-      .map((change) => ({ ...change, theirs: stored(change.name) }))
-      .filter(({ own, theirs }) => theirs !== own);
-  };
-  /**
-   * Reads again after each answer, since a question may stay open for long.
-   * @param {Change[]} changes
-   * @param {Record<string, unknown>} known the settings that the user has agreed to replace, which their answers add to
-   */
-  const mayReplace = async (changes, known) => {
-    for (;;) {
-      const contested = (await lacking(changes)).filter(({ name, theirs }) => theirs !== known[name]);
-      if (contested.length === 0) return true;
-      if (!(await prefersOwn(table, contested))) return false;
-      for (const { name, theirs } of contested) known[name] = theirs;
+    if (isSaved) return true;
+    if (table.failure || !table.description) throw table.failure ?? new Error("The table has been dropped.");
+    const { settings, settings_tag: tag } = table.description;
+    const contested = changes
+      .map(({ name }) => name)
+      .filter((name) => ![body[name], known[name]].includes(settings[name]));
+    if (contested.length > 0 && !(await prefersOwn(table, contested, settings, body))) return false;
+    Object.assign(known, settings);
+    try {
+      await write("PATCH", table.path, { body, headers: { "If-Match": tag }, expects: "copies" });
+      isSaved = true;
+    } catch (error) {
+      if (!hasCode(error, "settings_changed")) throw error;
     }
-  };
-  const send = async (/** @type {Change[]} */ changes) => {
-    const known = { ...seen };
-    for (let left = changes; left.length > 0; ) {
-      if (!(await mayReplace(left, known))) return;
-      const knownAtFirst = { ...known };
-      const body = Object.fromEntries(left.map(({ name, own }) => [name, own]));
-      await write("PATCH", table.path, { body, expects: "copies" }, async () => {
-        if (!(await mayReplace(left, known))) throw new OutcomeUnknown(new Error("Your change was already sent once."));
-      });
-      // If an earlier attempt had committed, the retry changed nothing, so an answer given in between needs a write of its own.
-      const answered = left.filter(({ name }) => known[name] !== knownAtFirst[name]);
-      left = answered.length > 0 ? await lacking(answered) : [];
-    }
-    for (const { name, own } of changes) seen[name] = own;
-    await table.refresh();
-    toast("Settings saved");
-  };
-  const view = form(
-    save,
-    "card stack",
-    field(LABELS.copies, controls.copies, "More copies answer more lookups. A node holds at most one."),
-    field(LABELS.on_clash, controls.on_clash, "A clash is an edit whose value a later file also changed."),
-    field(
-      LABELS.settle_hours,
-      controls.settle_hours,
-      "Once files have agreed with an edit for this long, it ends, and the cell follows the file again.",
-    ),
-    choice(
-      controls.allow_shrink,
-      LABELS.allow_shrink,
-      "Otherwise a file that has under half the rows, or looks cut, is refused.",
-    ),
-    choice(controls.overwrite_edits, LABELS.overwrite_edits, "For a table whose file is always the whole truth."),
-    element("div", "actions", element("button", "primary", "Save")),
-  );
-  const markUnsaved = guardTyping(view, () => touched().length > 0);
-  table.watch(follow, signal);
-  return view;
-}
-
-/** @param {HTMLInputElement | HTMLSelectElement} control */
-function entered(control) {
-  if (control instanceof HTMLSelectElement) return control.value;
-  return control.type === "checkbox" ? control.checked : control.valueAsNumber;
+  }
 }
 
 /**
  * @param {Table} table
- * @param {{name: string, own: unknown, theirs: unknown}[]} contested
+ * @param {Name[]} names
+ * @param {Settings} theirs
+ * @param {Record<string, unknown>} own
  */
-function prefersOwn(table, contested) {
-  const lines = contested.map(({ name, own, theirs }) => tableRow(LABELS[name], `${theirs}`, `${own}`));
-  return confirm(
-    { title: "Someone changed these settings too", table, accept: "Save mine", unasked: true },
+function prefersOwn(table, names, theirs, own) {
+  /** @type {Record<string, string | undefined>} */
+  const words = { true: "Yes", false: "No", ...ON_CLASH };
+  const spell = (/** @type {unknown} */ value) => words[`${value}`] ?? `${value}`;
+  const lines = names.map((name) => tableRow(name, LABELS[name], spell(theirs[name]), spell(own[name])));
+  return confirm({ title: "Someone changed these settings too", table, accept: "Save mine" }, () =>
     plainTable(["Setting", "Theirs", "Yours"], lines),
   );
 }

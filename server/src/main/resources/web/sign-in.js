@@ -1,22 +1,25 @@
 // The sign-in form.
 
 import { hasCode, read } from "./api.js";
-import { choice, element, errorNote, field, fill, form } from "./dom.js";
+import { element, errorNote, remark } from "./dom.js";
+import { afterWaiting, focusOn, offerFocus } from "./focus.js";
+import { checkbox, choice, field, form } from "./forms.js";
+import { createRef } from "./preact.js";
 import { beginSession, forgetToken, rememberToken, session, takeNotice } from "./session.js";
+import { app, state } from "./store.js";
 
 const UNKNOWN_TOKEN = "This cluster doesn't know that token. Check that it is whole, and hasn't been revoked.";
+const TOKEN_FIELD = "[name=token]";
 
 /** @param {string} token */
 async function identify(token) {
   // Anything else can't be put in a header.
   if (!/^[!-~]+$/.test(token)) throw new Error(UNKNOWN_TOKEN);
-  session.token = token;
   /** @type {Grant} */
-  const grant = await read("/v1/whoami").catch((error) => {
+  const grant = await read("/v1/whoami", { headers: { Authorization: `Bearer ${token}` } }).catch((error) => {
     throw hasCode(error, "unauthorized") ? new Error(UNKNOWN_TOKEN, { cause: error }) : error;
   });
-  beginSession(grant);
-  return grant;
+  if (!app.grant) beginSession(token, grant);
 }
 
 /** Uses the remembered token, or asks for one until it is good. */
@@ -31,34 +34,39 @@ export async function signIn() {
 
 /**
  * @param {unknown} failure of the last session, or of the remembered token
- * @returns {Promise<Grant>}
+ * @returns {Promise<void>}
  */
 function askForToken(failure) {
-  const token = element("input", { type: "password", required: true, autocomplete: "current-password" });
-  const stay = element("input", { type: "checkbox" });
-  const problem = element("div", {}, failure !== null && errorNote(failure));
+  const typed = state({ stay: false, failure });
+  /** @type {import("./preact.js").RefObject<HTMLInputElement>} a password manager may fill it without an event */
+  const box = createRef();
   return new Promise((resolve) => {
-    const submit = async () => {
+    const attempt = async () => {
       try {
-        const grant = await identify(token.value.trim());
-        rememberToken(stay.checked);
-        resolve(grant);
+        await identify(box.current?.value.trim() ?? "");
+        rememberToken(typed.stay);
+        resolve();
       } catch (error) {
-        fill(problem, errorNote(error));
-        token.select();
+        typed.failure = error;
       }
     };
-    const card = form(
-      submit,
-      "card stack",
-      element("h1", "brand", element("img", { src: "/web/icon.svg", alt: "" }), "Almanac"),
-      element("p", "muted", "Reference tables that take huge uploads and instant edits."),
-      field("Token", token, "Your operator issues it. A local cluster's is in the file admin.token."),
-      choice(stay, "Stay signed in on this device"),
-      problem,
-      element("button", "primary", "Sign in"),
-    );
-    fill(document.body, element("main", "sign-in", card));
-    token.focus();
+    const token = /** @type {const} */ ({ type: "password", required: true, autocomplete: "current-password" });
+    const draw = () =>
+      form(
+        () => afterWaiting(attempt(), () => focusOn(TOKEN_FIELD)),
+        "sign-in card stack",
+        element("h1", "brand", element("img", { src: "/web/icon.svg", alt: "" }), "Almanac"),
+        remark("Reference tables that take huge uploads and instant edits."),
+        field(
+          "Token",
+          element("input", { name: "token", ref: box, ...token }),
+          "Your operator issues it. A local cluster's is in the file admin.token.",
+        ),
+        choice(checkbox(typed, "stay"), "Stay signed in on this device"),
+        errorNote(typed.failure),
+        element("button", "primary", "Sign in"),
+      );
+    app.view = { draw };
+    offerFocus(TOKEN_FIELD);
   });
 }

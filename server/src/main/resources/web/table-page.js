@@ -1,18 +1,19 @@
 // A table's page: its heading, its copies and its tabs.
 
-import { copiesView } from "./copies.js";
-import { button, element, errorNote, fill, messageOf } from "./dom.js";
+import { drawCopies } from "./copies.js";
+import { button, element, errorNote, remark } from "./dom.js";
 import { editsTab } from "./edits-tab.js";
 import { offerExport } from "./export.js";
-import { acceptDrops } from "./files.js";
 import { count } from "./format.js";
 import { historyTab } from "./history-tab.js";
-import { rowsTab } from "./rows-tab.js";
+import { RowsTab } from "./rows-tab.js";
 import { mayWrite } from "./session.js";
-import { settingsTab } from "./settings-tab.js";
+import { SettingsTab } from "./settings-tab.js";
 import { Table } from "./table.js";
 import { poll } from "./timing.js";
 import { UploadTab } from "./upload-tab.js";
+import { goOn } from "./view.js";
+import { messageOf } from "./words.js";
 
 const REFRESH_MILLIS = 1000;
 
@@ -26,7 +27,7 @@ const uploadTabs = new Map();
 function uploadTabOf(table) {
   const wanted = uploadTabs.get(table.path) ?? new UploadTab(table);
   for (const [path, tab] of uploadTabs) {
-    if (!tab.busy) uploadTabs.delete(path);
+    if (!tab.upload?.isBusy) uploadTabs.delete(path);
   }
   uploadTabs.set(table.path, wanted);
   return wanted;
@@ -40,62 +41,76 @@ function uploadTabOf(table) {
 export async function startUpload(table, file, from) {
   const tab = uploadTabOf(table);
   await tab.table.refresh();
-  if (from.aborted) return;
-  location.assign(table.link("upload"));
-  tab.choose(file);
+  if (goOn(from, table.link("upload"))) tab.choose(file);
 }
 
 /**
  * @param {string} tenant
  * @param {string} name
  * @param {string | undefined} wantedTab
- * @param {AbortSignal} signal
+ * @param {AbortSignal} left
+ * @returns {Promise<View>}
  */
-export async function tablePage(tenant, name, wantedTab, signal) {
-  const upload = uploadTabOf(new Table(tenant, name));
-  const { table } = upload;
+export async function tablePage(tenant, name, wantedTab, left) {
+  const uploads = uploadTabOf(new Table(tenant, name));
+  const { table } = uploads;
   await table.refresh();
   if (table.failure && !table.description) throw table.failure;
-  poll(() => table.refresh(), REFRESH_MILLIS, signal);
-  if (mayWrite()) acceptDrops((file) => startUpload(table, file, signal), `Drop to upload into ${name}`, signal);
+  poll(() => table.refresh(), REFRESH_MILLIS, left);
 
   const onlyClashes = wantedTab === "clashes";
-  /** @type {Record<string, () => HTMLElement>} */
+  /** @type {Record<string, () => View>} */
   const tabs = {
-    Rows: () => rowsTab(table, signal),
-    History: () => historyTab(table, signal),
-    Edits: () => editsTab(table, onlyClashes, signal),
-    ...(mayWrite() && { Upload: () => upload.view, Settings: () => settingsTab(table, signal) }),
+    Rows: () => new RowsTab(table, left),
+    History: () => historyTab(table),
+    Edits: () => editsTab(table, onlyClashes, left),
+    ...(mayWrite() && { Upload: () => uploads.shownUntil(left), Settings: () => new SettingsTab(table) }),
   };
-  const current = Object.keys(tabs).find((tab) => tab.toLowerCase() === (onlyClashes ? "edits" : wantedTab)) ?? "Rows";
-  const links = Object.keys(tabs).map((tab, index) => {
-    const ariaCurrent = tab === current ? "page" : null;
-    return element("a", { href: table.link(tab.toLowerCase()), ariaCurrent, ariaKeyShortcuts: `${index + 1}` }, tab);
-  });
-  const exportButton = button("Export", () => offerExport(table, table.version), { ariaKeyShortcuts: "e" });
-  const facts = element("p", "muted");
-  const trouble = element("div");
-  table.watch(() => {
-    const { description, failure } = table;
-    exportButton.hidden = !description;
-    facts.textContent = description
-      ? `${count(description.rows, "row")} · ${count(description.columns.length, "column")} · version ${description.version}`
-      : "No such table";
-    const warning = failure ? `${messageOf(failure)} What you see may be out of date.` : "";
-    if (trouble.textContent !== warning) fill(trouble, warning && errorNote(warning));
-  }, signal);
+  const labels = Object.keys(tabs);
+  const current = labels.find((label) => label.toLowerCase() === (onlyClashes ? "edits" : wantedTab)) ?? "Rows";
+  const tab = tabs[current]();
+  const take = (/** @type {File} */ file) => startUpload(table, file, left);
+  return {
+    draw: () => element("div", "stack table-page", top(table, labels, current), tab.draw()),
+    typing: () => tab.typing?.(),
+    drop: mayWrite() ? { invitation: `Drop to upload into ${name}`, take } : undefined,
+  };
+}
 
-  return element(
-    "div",
-    "stack table-page",
+/**
+ * @param {Table} table
+ * @param {string[]} labels of the tabs
+ * @param {string} current
+ */
+function top(table, labels, current) {
+  const { name, description, failure } = table;
+  const facts = description
+    ? `${count(description.rows, "row")} · ${count(description.columns.length, "column")} · version ${description.version}`
+    : "No such table";
+  const links = labels.map((label, index) =>
+    element(
+      "a",
+      {
+        href: table.link(label.toLowerCase()),
+        "aria-current": label === current ? "page" : undefined,
+        "aria-keyshortcuts": `${index + 1}`,
+      },
+      label,
+    ),
+  );
+  return [
     element(
       "div",
       "heading",
-      element("div", {}, element("h1", { tabIndex: -1 }, name), facts),
-      copiesView(table, signal),
+      element("div", {}, element("h1", { tabIndex: -1 }, name), remark(facts)),
+      drawCopies(table),
     ),
-    trouble,
-    element("div", "tab-bar", element("nav", { className: "tabs", ariaLabel: "Table" }, ...links), exportButton),
-    tabs[current](),
-  );
+    errorNote(failure && `${messageOf(failure)} What you see may be out of date.`),
+    element(
+      "div",
+      "tab-bar",
+      element("nav", { class: "tabs", "aria-label": "Table" }, links),
+      description && button("Export", () => offerExport(table, table.version), { "aria-keyshortcuts": "e" }),
+    ),
+  ];
 }

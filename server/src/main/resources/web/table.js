@@ -1,7 +1,10 @@
 // One table as the page knows it.
 
 import { hasCode, read, write } from "./api.js";
+import { State } from "./store.js";
 import { inTurn } from "./timing.js";
+
+const MAX_SIGHTINGS = 600;
 
 /**
  * The page's address for a tenant, a table or a table's tab.
@@ -16,7 +19,7 @@ export function tenantPath(tenant) {
   return `/v1/tenants/${encodeURIComponent(tenant)}`;
 }
 
-export class Table {
+export class Table extends State {
   /** The highest version seen, the user's own writes included. Lookups carry it as `min_version`. */
   version = 0;
   /** @type {Description | null} null if there is no such table, or none was described yet */
@@ -26,12 +29,15 @@ export class Table {
 
   #events = new EventTarget();
   #inTurn = inTurn();
+  /** @type {{version: number, at: number}[]} when this page first saw each version */
+  #sightings = [];
 
   /**
    * @param {string} tenant
    * @param {string} name
    */
   constructor(tenant, name) {
+    super();
     this.tenant = tenant;
     this.name = name;
     this.path = `${tenantPath(tenant)}/tables/${encodeURIComponent(name)}`;
@@ -71,7 +77,18 @@ export class Table {
 
   /** @param {number} version */
   saw(version) {
-    this.version = Math.max(this.version, version);
+    if (version <= this.version) return;
+    this.version = version;
+    this.#sightings = [...this.#sightings, { version, at: performance.now() }].slice(-MAX_SIGHTINGS);
+  }
+
+  /**
+   * For how long, at least, the table has been past a version.
+   * @param {number} version
+   */
+  millisPast(version) {
+    const next = this.#sightings.find((sighting) => sighting.version > version);
+    return next ? performance.now() - next.at : 0;
   }
 
   /**
@@ -93,5 +110,31 @@ export class Table {
    */
   lookUp(keys) {
     return read(`${this.path}/lookup`, { body: { keys, min_version: this.version } });
+  }
+
+  /**
+   * @param {number} version
+   * @param {string[]} keys at most 100
+   * @returns {Promise<(Row | null)[]>}
+   */
+  async rowsAt(version, keys) {
+    return keys.length === 0 ? [] : (await read(`${this.path}/history/lookup`, { body: { version, keys } })).rows;
+  }
+
+  /**
+   * @param {string | null} cursor
+   * @param {number} limit
+   * @returns {Promise<{commits: Commit[], next_cursor: string | null}>}
+   */
+  history(cursor, limit) {
+    return read(`${this.path}/history`, { query: { cursor, limit } });
+  }
+
+  /**
+   * @param {string} upload
+   * @returns {Promise<UploadResult | undefined>}
+   */
+  async resultOf(upload) {
+    return (await read(`${this.path}/uploads/${upload}`)).result;
   }
 }

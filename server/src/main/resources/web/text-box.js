@@ -6,49 +6,79 @@ import { commonStart } from "./format.js";
 /** @returns {string[]} */
 const breaksOf = (/** @type {string} */ text) => text.match(/\r\n|[\r\n]/g) ?? [];
 
-/**
- * A break that is typed is of the same kind as the text's first.
- * @param {string} text
- * @param {Partial<HTMLTextAreaElement>} properties
- */
-export function textBox(text, properties) {
-  const view = element("textarea", { ...properties, value: text, spellcheck: false });
-  let breaks = breaksOf(text);
-  const usual = breaks[0] ?? "\n";
-  let shown = view.value;
-  let selectedFrom = 0;
+/** Nothing else on the page shows its text, so it is no `State`, and typing in it draws nothing. */
+export class TextBox {
+  #original;
+  #shown;
+  #breaks;
+  /** A break that is typed is of the same kind as the text's first. */
+  #usual;
+  #selectedFrom = 0;
   /** @type {string[]} */
-  let pasted = [];
-  view.addEventListener("paste", (event) => {
+  #pasted = [];
+
+  /** @param {string} text */
+  constructor(text) {
+    this.#original = text;
+    this.#shown = text.replace(/\r\n?/g, "\n");
+    this.#breaks = breaksOf(text);
+    this.#usual = this.#breaks[0] ?? "\n";
+  }
+
+  read() {
+    let next = 0;
+    return this.#shown.replaceAll("\n", () => this.#breaks[next++] ?? this.#usual);
+  }
+
+  isChanged() {
+    return this.read() !== this.#original;
+  }
+
+  /** @param {import("./dom.js").Tags["textarea"]} properties */
+  draw(properties) {
+    return element("textarea", {
+      ...properties,
+      key: this,
+      value: this.#shown,
+      spellcheck: false,
+      onPaste: (event) => this.#onPaste(event, event.currentTarget),
+      onBeforeInput: ({ currentTarget }) => {
+        this.#selectedFrom = currentTarget.selectionStart;
+      },
+      onInput: ({ currentTarget }) => this.#onInput(currentTarget),
+    });
+  }
+
+  /**
+   * @param {ClipboardEvent} event
+   * @param {HTMLTextAreaElement} area
+   */
+  #onPaste(event, { value, selectionStart, selectionEnd }) {
     const copied = event.clipboardData?.getData("text/plain") ?? "";
-    pasted = breaksOf(copied);
-    const staying = view.value.slice(0, view.selectionStart) + view.value.slice(view.selectionEnd);
-    if (pasted.length !== 1 || !copied.endsWith("\n") || staying.includes("\n")) return;
+    this.#pasted = breaksOf(copied);
+    const staying = value.slice(0, selectionStart) + value.slice(selectionEnd);
+    if (this.#pasted.length !== 1 || !copied.endsWith("\n") || staying.includes("\n")) return;
     // A spreadsheet ends a copied cell with a line break. Only this way of inserting can be undone in the box.
     event.preventDefault();
-    document.execCommand("insertText", false, copied.slice(0, -pasted[0].length));
-  });
-  view.addEventListener("beforeinput", () => {
-    selectedFrom = view.selectionStart;
-  });
-  // Each input replaces one stretch. Among equal characters, only the caret tells which.
-  view.addEventListener("input", () => {
-    const now = view.value;
-    const start = Math.min(commonStart(shown, now), selectedFrom, view.selectionStart);
-    const mostAtEnd = Math.min(shown.length - start, now.length - view.selectionEnd);
+    document.execCommand("insertText", false, copied.slice(0, -this.#pasted[0].length));
+  }
+
+  /**
+   * Each input replaces one stretch. Among equal characters, only the caret tells which.
+   * @param {HTMLTextAreaElement} area
+   */
+  #onInput({ value: now, selectionStart, selectionEnd }) {
+    const shown = this.#shown;
+    const start = Math.min(commonStart(shown, now), this.#selectedFrom, selectionStart);
+    const mostAtEnd = Math.min(shown.length - start, now.length - selectionEnd);
     let end = 0;
     while (end < mostAtEnd && shown.at(-1 - end) === now.at(-1 - end)) end++;
-    breaks = [
-      ...breaks.slice(0, breaksOf(shown.slice(0, start)).length),
-      ...breaksOf(now.slice(start, now.length - end)).map((_, index) => pasted[index] ?? usual),
-      ...breaks.slice(breaksOf(shown.slice(0, shown.length - end)).length),
+    this.#breaks = [
+      ...this.#breaks.slice(0, breaksOf(shown.slice(0, start)).length),
+      ...breaksOf(now.slice(start, now.length - end)).map((_, index) => this.#pasted[index] ?? this.#usual),
+      ...this.#breaks.slice(breaksOf(shown.slice(0, shown.length - end)).length),
     ];
-    shown = now;
-    pasted = [];
-  });
-  const read = () => {
-    let next = 0;
-    return view.value.replaceAll("\n", () => breaks[next++] ?? usual);
-  };
-  return { view, read, isChanged: () => read() !== text };
+    this.#shown = now;
+    this.#pasted = [];
+  }
 }

@@ -6,6 +6,21 @@ export function pause(millis) {
 }
 
 /**
+ * Stops waiting when the signal fires. The work itself goes on, so it must be harmless.
+ * @template Result
+ * @param {Promise<Result>} work
+ * @param {AbortSignal} signal
+ * @returns {Promise<Result>}
+ */
+export function unlessAborted(work, signal) {
+  return new Promise((resolve, reject) => {
+    work.then(resolve, reject);
+    signal.throwIfAborted();
+    signal.addEventListener("abort", () => reject(signal.reason));
+  });
+}
+
+/**
  * Runs a task again and again while the page is visible. Runs never overlap, so a slow cluster is asked less often.
  * @param {() => Promise<unknown>} task which handles its own failures
  * @param {number} gapMillis

@@ -1,10 +1,26 @@
 // The admin's list of tokens: a tenant's, or all of them.
 
 import { listAll, write } from "./api.js";
-import { confirm, inform, placeNote, toast } from "./dialogs.js";
-import { button, element, emptyState, field, fill, heading, plainTable, select, tableRow } from "./dom.js";
+import { confirm, inform, placeNote } from "./dialogs.js";
+import {
+  actions,
+  aside,
+  button,
+  element,
+  emptyState,
+  heading,
+  paragraph,
+  plainTable,
+  tableRow,
+  whenLoaded,
+} from "./dom.js";
+import { focusOn } from "./focus.js";
 import { time } from "./format.js";
+import { field, input, select } from "./forms.js";
+import { Latest } from "./latest.js";
+import { state } from "./store.js";
 import { tenantPath } from "./table.js";
+import { toast } from "./toasts.js";
 
 const OF_TENANT = { write: "Read and write", read: "Read only" };
 const OF_CLUSTER = { read: "Read every tenant", metrics: "Read metrics" };
@@ -12,54 +28,87 @@ const OF_CLUSTER = { read: "Read every tenant", metrics: "Read metrics" };
 /** @param {string | null | undefined} tenant */
 const tokensPath = (tenant) => `${tenant ? tenantPath(tenant) : "/v1"}/tokens`;
 
-/** @param {string} [tenant] */
+/**
+ * @param {string} [tenant]
+ * @returns {Promise<View>}
+ */
 export async function tokensPage(tenant) {
-  const list = element("div");
-  const load = async () => {
-    /** @type {Token[]} */
-    const tokens = await listAll(tokensPath(tenant), "tokens", { all: tenant ? null : true });
-    const headings = ["Name", ...(tenant ? [] : ["Tenant"]), "Access", "Created", "Id", ""];
-    fill(list, tokens.length > 0 ? plainTable(headings, tokens.map(line)) : emptyState("No tokens"));
-  };
-  const line = (/** @type {Token} */ token) => {
-    const remark = (/** @type {string} */ text) => element("em", "muted", text);
-    const ariaLabel = `Revoke ${token.name ?? token.id}`;
-    const action = button("Revoke", () => revoke(token).then(load), { className: "quiet", ariaLabel });
-    return tableRow(
-      token.name ? element("strong", {}, token.name) : remark("unnamed"),
-      ...(tenant ? [] : [token.tenant ?? remark("all")]),
+  /** @type {Latest<Token[]>} */
+  const tokens = new Latest();
+  const load = () => tokens.load(() => listAll(tokensPath(tenant), "tokens", { all: tenant ? null : true }));
+  const line = (/** @type {Token} */ token) =>
+    tableRow(
+      token.id,
+      token.name ? element("strong", {}, token.name) : aside("unnamed"),
+      ...(tenant ? [] : [token.tenant ?? aside("all")]),
       token.access,
       token.created && time(token.created),
       element("span", "muted", token.id),
-      element("div", "actions", action),
+      actions(
+        button("Revoke", () => revoke(token).then(load), {
+          class: "quiet",
+          "aria-label": `Revoke ${token.name ?? token.id}`,
+        }),
+      ),
     );
-  };
+  const headings = ["Name", ...(tenant ? [] : ["Tenant"]), "Access", "Created", "Id", ""];
   await load();
-  const add = button("New token", () => issue(tenant).then(load), { className: "primary", ariaKeyShortcuts: "n" });
-  return element("div", "stack", heading("Tokens", add), list);
+  return {
+    draw: () =>
+      element(
+        "div",
+        "stack",
+        heading(
+          "Tokens",
+          button("New token", () => issue(tenant).then(load), { class: "primary", "aria-keyshortcuts": "n" }),
+        ),
+        whenLoaded(tokens, (all) => (all.length > 0 ? plainTable(headings, all.map(line)) : emptyState("No tokens"))),
+      ),
+  };
 }
 
 /** @param {string} [tenant] */
 async function issue(tenant) {
-  const name = element("input", { placeholder: "nightly job", maxLength: 100, required: true });
-  const access = select(tenant ? OF_TENANT : OF_CLUSTER);
-  const secret = element("input", { readOnly: true, autofocus: true });
+  const levels = tenant ? OF_TENANT : OF_CLUSTER;
+  const wanted = state({ name: "", access: Object.keys(levels)[0] });
+  let secret = "";
   const action = async () => {
-    const body = { access: access.value, name: name.value };
-    secret.value = (await write("POST", tokensPath(tenant), { body, expects: "token" })).token;
+    secret = (await write("POST", tokensPath(tenant), { body: { ...wanted }, expects: "token" })).token;
   };
-  const fields = [field("Name", name, "The history shows it beside each change."), field("Access", access)];
-  if (await confirm({ title: "New token", accept: "Issue", action }, placeNote(tenant || "all tenants"), ...fields)) {
-    inform("Copy the token now", field("Token", secret, "It won't be shown again."));
-    secret.select();
-  }
+  const isIssued = await confirm({ title: "New token", accept: "Issue", action }, () => [
+    placeNote(tenant || "all tenants"),
+    field(
+      "Name",
+      input(wanted, "name", { placeholder: "nightly job", maxLength: 100, required: true }),
+      "The history shows it beside each change.",
+    ),
+    field("Access", select(wanted, "access", levels)),
+  ]);
+  if (isIssued) showSecret(secret);
+}
+
+/** @param {string} secret */
+function showSecret(secret) {
+  const shown = state({ secret, isCopied: false });
+  const copy = () => {
+    focusOn("dialog [name=secret]");
+    // `navigator.clipboard` is missing on a page served over plain HTTP.
+    shown.isCopied = document.execCommand("copy");
+  };
+  inform("Copy the token now", () => [
+    field("Token", input(shown, "secret", { readOnly: true }), "It won't be shown again."),
+    actions(
+      button("Copy", copy, { class: "primary" }),
+      element("span", { role: "status" }, shown.isCopied && "Copied"),
+    ),
+  ]);
 }
 
 /** @param {Token} token */
 async function revoke({ id, name, tenant }) {
   const action = () => write("DELETE", `${tokensPath(tenant)}/${id}`, { expects: "revoked" });
   const question = { title: `Revoke ${name ?? id}?`, accept: "Revoke it", danger: true, action };
-  if (await confirm(question, element("p", {}, "Whoever uses it is shut out at once. This can't be undone."))) {
+  if (await confirm(question, () => paragraph("Whoever uses it is shut out at once. This can't be undone."))) {
     toast(`Revoked ${name ?? id}`);
   }
 }

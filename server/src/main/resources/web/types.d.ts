@@ -1,10 +1,20 @@
-// The shapes of the API's replies, for the type check. The browser never loads this file.
+// The shapes of the API's replies and of views, for the type check. The browser never loads this file.
 
 type Row = Record<string, string>;
 type Query = Record<string, string | string[] | number | boolean | null | undefined>;
 type KeyColumns = string | string[];
 type Match = "exact" | "ignore_case" | "cidr";
-type Content = Node | string | false | null | undefined;
+type Tone = "good" | "warn" | "bad" | "info" | "plain";
+type Drawn = import("preact").JSX.Element;
+type Content = Drawn | string | false | null | undefined | Content[];
+
+/** What the address names. It holds its own state, and is dropped with that when the user leaves. */
+interface View {
+  draw(): Content;
+  /** Whether it holds text that leaving would lose. */
+  typing?(): "unsaved" | "saving" | undefined;
+  drop?: { invitation: string; take(file: File): unknown };
+}
 
 interface Problem {
   code: string;
@@ -39,7 +49,16 @@ interface Description {
   oldest_version_after_upload: number;
   replaced_at: number;
   copies: { node: string; version: number | null }[];
-  settings: { copies: number; overwrite_edits: boolean; on_clash: string; settle_hours: number; allow_shrink: boolean };
+  settings: Settings;
+  settings_tag: string;
+}
+
+interface Settings {
+  copies: number;
+  overwrite_edits: boolean;
+  on_clash: string;
+  settle_hours: number;
+  allow_shrink: boolean;
 }
 
 interface RowPage {
@@ -82,10 +101,13 @@ interface UploadResult extends FileChanges {
   base: number;
   created: boolean;
   rows: number;
+  previous_rows: number;
   rebased_edits: number;
   kept_edits: number;
   overwritten_edits: number;
+  settled_edits: number;
   clashes: number;
+  skipped_lines?: { count: number; first: { line: number; reason: string }[] };
   key: KeyColumns;
   match?: Match;
   columns: string[];

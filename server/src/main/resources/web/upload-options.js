@@ -1,168 +1,73 @@
-// The form of an upload's options.
+// An upload's options, and their form.
 
-import { choice, element, field, select } from "./dom.js";
+import { actions, button, element } from "./dom.js";
+import { focusOn } from "./focus.js";
+import { checkbox, choice, field, input, radio, select } from "./forms.js";
 import { cellsOfLine, MATCHES } from "./keys.js";
-import { readingControls, readingFields } from "./reading-options.js";
-import { Renames } from "./renames.js";
+import { readingFields, readingOptions } from "./reading-options.js";
+import { State, state } from "./store.js";
 
 export const ON_CLASH = { edit: "Keep the edit", file: "Take the file's value", refuse: "Refuse the upload" };
 
-export class UploadOptions {
-  #whole = element("input", { type: "radio", name: "mode" });
-  #merge = element("input", { type: "radio", name: "mode" });
-  #asEdits = element("input", { type: "radio", name: "mode" });
-  #deleteColumn = element("input", { placeholder: "None", spellcheck: false });
-  #exported = element("input", { type: "number", min: "1", required: true });
-  #mergeFields = element("fieldset", "fields indented", field("Column that marks deleted rows", this.#deleteColumn));
-  #exportFields = element("fieldset", "fields indented", field("Exported version", this.#exported));
-  #edits = element("fieldset", "stack");
-  #keep = element("input", { type: "radio", name: "edits" });
-  #overwrite = element("input", { type: "radio", name: "edits" });
-  #fromBase = element("input", { type: "radio", name: "edits" });
-  #base = element("input", { type: "number", min: "0", required: true });
-  /** By the name that the API gives each option. */
-  #controls = {
-    on_conflict: select({ "": "Refuse the upload", rebase: "Keep them, on top of the file" }),
-    key: element("input", { placeholder: "The first", spellcheck: false }),
-    match: select(MATCHES),
-    format: select({ "": "CSV", parquet: "Parquet", jsonl: "JSON Lines" }),
-    ...readingControls(),
-    on_clash: select(ON_CLASH),
-    expect_rows: element("input", { type: "number", min: "0", placeholder: "Any number" }),
-    allow_shrink: element("input", { type: "checkbox" }),
-    duplicates: select({ "": "Refuse the file", first: "Keep the first", last: "Keep the last" }),
-    allow_schema_change: element("input", { type: "checkbox" }),
-    allow_empty: element("input", { type: "checkbox" }),
-  };
-  #baseFields = element(
-    "fieldset",
-    "fields indented",
-    field("Base version", this.#base),
-    field("Edits made since", this.#controls.on_conflict),
-  );
-  #clashFields = element("fieldset", "indented", field("Where the file changed them too", this.#controls.on_clash));
-  #more = element("details", {}, element("summary", {}, "File options"));
-  #reading = element("details", {}, element("summary", {}, "How the file is written"), readingFields(this.#controls));
-  #renames;
-  #shrinksByDefault;
-  view = element("fieldset", "stack");
+export class UploadOptions extends State {
+  /** @type {"whole" | "merge" | "edits"} what the file holds */
+  mode = "whole";
+  /** @type {"keep" | "overwrite" | "base"} what becomes of rows that were edited by hand */
+  edits = "keep";
+  /** The one that the file was exported at. It chooses nothing by itself. */
+  version = "";
+  deleteColumn = "";
+  /** @type {{old: string, name: string}[]} */
+  renames = [];
+  /** By the name that the API gives each. */
+  named = state({
+    on_conflict: "",
+    key: "",
+    match: "exact",
+    format: "",
+    range_end: "",
+    range_prefix: "",
+    on_clash: "edit",
+    expect_rows: "",
+    allow_shrink: false,
+    duplicates: "",
+    allow_schema_change: false,
+    allow_empty: false,
+  });
+  reading = readingOptions();
+  #isOpen = state({ file: false, reading: false });
+  #description;
 
-  /**
-   * @param {import("./table.js").Table} table
-   */
-  constructor(table) {
-    const { description } = table;
-    const controls = this.#controls;
-    this.#renames = new Renames(description?.columns ?? []);
-    controls.on_clash.value = description?.settings.on_clash ?? "edit";
-    this.#shrinksByDefault = controls.allow_shrink.checked = description?.settings.allow_shrink ?? false;
-    (description?.settings.overwrite_edits ? this.#overwrite : this.#keep).checked = true;
-    this.#whole.checked = true;
-
-    const modes = element(
-      "fieldset",
-      { className: "stack", hidden: !description },
-      element("legend", {}, "What the file holds"),
-      choice(this.#whole, "All of the table's rows", "It replaces the last file."),
-      choice(this.#merge, "Only the rows that changed", "They are merged into the last file, and the others stay."),
-      this.#mergeFields,
-      choice(
-        this.#asEdits,
-        "An export that was changed by hand",
-        "The changes are saved as edits, so they outlast the next file. What others changed since stays.",
-      ),
-      this.#exportFields,
-    );
-    this.#edits.append(
-      element("legend", {}, "Rows that were edited by hand"),
-      choice(this.#keep, "Keep the edits", "The file may be older than they are."),
-      this.#clashFields,
-      choice(
-        this.#overwrite,
-        "The file is the whole truth",
-        "It replaces all earlier edits. Those made from now on stay.",
-      ),
-      choice(this.#fromBase, "The file was exported from this table", "It replaces the edits up to that version."),
-      this.#baseFields,
-    );
-    this.#more.append(
-      element(
-        "div",
-        "stack",
-        element(
-          "div",
-          "fields",
-          field("Format", controls.format),
-          !description && field("Key columns", controls.key, "Commas between several"),
-          !description && field("Keys match", controls.match),
-          field("Expected rows", controls.expect_rows),
-          field("Repeated keys", controls.duplicates),
-        ),
-        description && choice(controls.allow_schema_change, "Allow added or missing columns"),
-        description && choice(controls.allow_shrink, "Allow far fewer rows than before"),
-        choice(controls.allow_empty, "Allow a file with no rows"),
-        description && this.#renames.view,
-      ),
-    );
-    this.#more.open = !description;
-    modes.append(this.#edits);
-    this.view.append(modes, this.#more, this.#reading);
-    this.view.onchange = () => this.#showChosenFields();
-    this.#showChosenFields();
-  }
-
-  /**
-   * It chooses nothing: a base ends the edits that the file contradicts, and a name doesn't show that the file has seen them.
-   * @param {number} version in the file's name
-   */
-  proposeVersion(version) {
-    this.#base.value = this.#exported.value = String(version);
-  }
-
-  proposeEdits() {
-    this.#asEdits.checked = true;
-    this.#showChosenFields();
-  }
-
-  #showChosenFields() {
-    this.#baseFields.hidden = this.#baseFields.disabled = !this.#fromBase.checked;
-    this.#reading.hidden = this.#controls.format.value !== "";
-    this.#clashFields.hidden = !this.#keep.checked;
-    this.#mergeFields.hidden = !this.#merge.checked;
-    this.#exportFields.hidden = this.#exportFields.disabled = !this.#asEdits.checked;
-    this.#edits.hidden = this.#edits.disabled = this.#asEdits.checked;
+  /** @param {Description | null} description of the table, when the file was chosen */
+  constructor(description) {
+    super();
+    this.#description = description;
+    this.#isOpen.file = !description;
+    if (!description) return;
+    const { on_clash, allow_shrink, overwrite_edits } = description.settings;
+    Object.assign(this.named, { on_clash, allow_shrink });
+    if (overwrite_edits) this.edits = "overwrite";
   }
 
   /** @returns {Query} */
   read() {
-    const unread = this.#reading.hidden ? readingControls() : {};
-    const values = Object.entries(this.#controls)
-      .filter(([name]) => !(name in unread))
-      .map(([name, control]) => [
-        name,
-        control instanceof HTMLInputElement && control.type === "checkbox" ? control.checked : control.value.trim(),
-      ]);
-    const edits = this.#fromBase.checked
-      ? { base: this.#base.value }
-      : { overwrite_edits: this.#overwrite.checked, on_conflict: null };
-    const shrinks = this.#controls.allow_shrink.checked;
+    const { mode, edits, named } = this;
+    const given = Object.entries({ ...named, ...(!named.format && this.reading) });
+    const isAs = (/** @type {typeof edits} */ way) => mode !== "edits" && edits === way;
     return {
-      ...Object.fromEntries(values),
-      ...edits,
-      key: cellsOfLine(this.#controls.key.value),
-      match: this.#controls.match.value === "exact" ? null : this.#controls.match.value,
+      ...Object.fromEntries(given.map(([name, value]) => [name, typeof value === "string" ? value.trim() : value])),
+      key: cellsOfLine(named.key),
+      match: named.match === "exact" ? null : named.match,
       // Left unsaid, it follows from allow_empty too.
-      allow_shrink: shrinks === this.#shrinksByDefault ? null : shrinks,
-      on_clash: this.#keep.checked ? this.#controls.on_clash.value : null,
-      rename: this.#renames.read(),
-      ...(this.#merge.checked && { mode: "merge", delete_column: this.#deleteColumn.value.trim() }),
-      ...(this.#asEdits.checked && {
-        as_edits: true,
-        base: this.#exported.value,
-        overwrite_edits: null,
-        on_conflict: null,
-        on_clash: null,
-      }),
+      allow_shrink:
+        named.allow_shrink === (this.#description?.settings.allow_shrink ?? false) ? null : named.allow_shrink,
+      rename: this.renames.filter(({ name }) => name.trim()).map(({ old, name }) => `${old}:${name.trim()}`),
+      on_clash: isAs("keep") ? named.on_clash : null,
+      on_conflict: isAs("base") ? named.on_conflict : null,
+      ...(isAs("keep") || isAs("overwrite") ? { overwrite_edits: edits === "overwrite" } : { base: this.version }),
+      ...((this.#description ?? named).match !== "cidr" && { range_end: null, range_prefix: null }),
+      ...(mode === "merge" && { mode, delete_column: this.deleteColumn.trim() }),
+      ...(mode === "edits" && { as_edits: true }),
     };
   }
 
@@ -171,17 +76,11 @@ export class UploadOptions {
    * @param {string} value
    */
   set(name, value) {
-    const control = this.#reveal(name);
-    if (!control) this.#keep.checked = true;
-    else if (control instanceof HTMLInputElement && control.type === "checkbox") control.checked = true;
-    else control.value = value;
-    this.#showChosenFields();
-  }
-
-  /** @param {string} format */
-  proposeFormat(format) {
-    this.#controls.format.value = format;
-    this.#showChosenFields();
+    if (name === "base" || name === "on_clash") this.edits = "keep";
+    /** @type {Record<string, string | boolean>} */
+    const values = name in this.reading ? this.reading : this.named;
+    if (name in values) values[name] = typeof values[name] === "boolean" ? value === "true" : value;
+    this.#reveal(name);
   }
 
   /**
@@ -189,14 +88,132 @@ export class UploadOptions {
    * @param {string} name
    */
   ask(name) {
-    this.#reveal(name)?.focus();
+    if (name === "rename") this.#addRename();
+    this.#reveal(name);
+    focusOn(name === "rename" ? ".renames > :last-child select" : `.upload [name=${name}]`);
   }
 
   /** @param {string} name */
   #reveal(name) {
-    const control =
-      name === "rename" ? this.#renames.add() : Object.entries(this.#controls).find(([known]) => known === name)?.[1];
-    control?.closest("details")?.setAttribute("open", "");
-    return control;
+    if (name in this.reading) this.#isOpen.reading = true;
+    else if (!["base", "on_clash", "on_conflict"].includes(name)) this.#isOpen.file = true;
   }
+
+  #addRename() {
+    this.renames = [...this.renames, state({ old: this.#description?.columns[0] ?? "", name: "" })];
+  }
+
+  draw() {
+    const part = (
+      /** @type {"file" | "reading"} */ key,
+      /** @type {string} */ title,
+      /** @type {Content} */ content,
+    ) => {
+      const onToggle = (/** @type {{currentTarget: HTMLDetailsElement}} */ { currentTarget }) => {
+        this.#isOpen[key] = currentTarget.open;
+      };
+      return element("details", { key, open: this.#isOpen[key], onToggle }, element("summary", {}, title), content);
+    };
+    return [
+      this.#description && this.#drawModes(),
+      this.#description && this.mode !== "edits" && this.#drawEdits(),
+      part("file", "File options", this.#drawFileOptions()),
+      !this.named.format && part("reading", "How the file is written", readingFields(this.reading)),
+    ];
+  }
+
+  #versionField() {
+    return field("Exported version", input(this, "version", { type: "number", min: 1, required: true }));
+  }
+
+  #drawModes() {
+    return element(
+      "fieldset",
+      "stack",
+      element("legend", {}, "What the file holds"),
+      choice(radio(this, "mode", "whole"), "All of the table's rows", "It replaces the last file."),
+      choice(
+        radio(this, "mode", "merge"),
+        "Only the rows that changed",
+        "They are merged into the last file, and the others stay.",
+      ),
+      this.mode === "merge" &&
+        indented(field("Column that marks deleted rows", input(this, "deleteColumn", { placeholder: "None" }))),
+      choice(
+        radio(this, "mode", "edits"),
+        "An export that was changed by hand",
+        "The changes are saved as edits, so they outlast the next file. What others changed since stays.",
+      ),
+      this.mode === "edits" && indented(this.#versionField()),
+    );
+  }
+
+  #drawEdits() {
+    const later = { "": "Refuse the upload", rebase: "Keep them, on top of the file" };
+    return element(
+      "fieldset",
+      "stack",
+      element("legend", {}, "Rows that were edited by hand"),
+      choice(radio(this, "edits", "keep"), "Keep the edits", "The file may be older than they are."),
+      this.edits === "keep" &&
+        indented(field("Where the file changed them too", select(this.named, "on_clash", ON_CLASH))),
+      choice(
+        radio(this, "edits", "overwrite"),
+        "The file is the whole truth",
+        "It replaces all earlier edits. Those made from now on stay.",
+      ),
+      choice(
+        radio(this, "edits", "base"),
+        "The file was exported from this table",
+        "It replaces the edits up to that version.",
+      ),
+      this.edits === "base" &&
+        indented(this.#versionField(), field("Edits made since", select(this.named, "on_conflict", later))),
+    );
+  }
+
+  #drawFileOptions() {
+    const { named } = this;
+    const description = this.#description;
+    const columns = (description?.columns ?? []).map((column) => [column, column]);
+    const renames = this.renames.map((pair) =>
+      element(
+        "div",
+        "fields",
+        field("Column in the table", select(pair, "old", columns)),
+        field("Its name in the file", input(pair, "name")),
+      ),
+    );
+    return element(
+      "div",
+      "stack",
+      element(
+        "div",
+        "fields",
+        field("Format", select(named, "format", { "": "CSV", parquet: "Parquet", jsonl: "JSON Lines" })),
+        !description &&
+          field("Key columns", input(named, "key", { placeholder: "The first" }), "Commas between several"),
+        !description && field("Keys match", select(named, "match", MATCHES)),
+        (description ?? named).match === "cidr" && [
+          field("Column of last addresses", input(named, "range_end", { placeholder: "None" })),
+          field("Column of lengths or netmasks", input(named, "range_prefix", { placeholder: "None" })),
+        ],
+        field("Expected rows", input(named, "expect_rows", { type: "number", min: 0, placeholder: "Any number" })),
+        field(
+          "Repeated keys",
+          select(named, "duplicates", { "": "Refuse the file", first: "Keep the first", last: "Keep the last" }),
+        ),
+      ),
+      description && choice(checkbox(named, "allow_schema_change"), "Allow added or missing columns"),
+      description && choice(checkbox(named, "allow_shrink"), "Allow far fewer rows than before"),
+      choice(checkbox(named, "allow_empty"), "Allow a file with no rows"),
+      element("div", "stack renames", renames),
+      description && actions(button("Rename a column", () => this.#addRename())),
+    );
+  }
+}
+
+/** @param {...Content} fields */
+function indented(...fields) {
+  return element("div", "fields indented", ...fields);
 }

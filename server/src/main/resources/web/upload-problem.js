@@ -2,9 +2,10 @@
 
 import { ApiError, OutcomeUnknown } from "./api.js";
 import { changesTable } from "./changes.js";
-import { badge, button, element, messageOf } from "./dom.js";
+import { actions, badge, button, element, errorNote, notice, paragraph, remark } from "./dom.js";
 import { lineOf } from "./files.js";
 import { brief, count, number } from "./format.js";
+import { messageOf } from "./words.js";
 
 /** Offered when the server's message names the option. */
 const REMEDIES = [
@@ -26,11 +27,14 @@ const REMEDIES = [
   ["report_lines", "keep", "Keep it as a row"],
   ["trailing_comments", "skip", "It starts a comment"],
   ["trailing_comments", "keep", "Keep it as text"],
+  ["range_end", "none", "They are single addresses"],
 ];
 /** Options whose value only the user knows. */
 const QUESTIONS = [
   ["columns", "Name the columns"],
   ["rename", "Say which column was renamed"],
+  ["range_end", "Name the column of last addresses"],
+  ["range_prefix", "Name the column of lengths"],
 ];
 const SEPARATORS = { comma: ",", semicolon: ";", tab: "\t", bar: "|" };
 
@@ -67,22 +71,15 @@ function conflictNote({ conflicts = [], conflicting_rows: rows = 0 }) {
   const labels = changes.map(({ before, after }) =>
     badge(before ? (after ? "both changed it" : "you deleted it") : "deleted since", "warn"),
   );
-  return element(
-    "div",
-    { className: "note bad stack", role: "alert" },
-    element(
-      "h2",
-      {},
-      `${count(rows, "row")} that you changed ${rows === 1 ? "has" : "have"} also changed in the table`,
-    ),
-    element(
-      "p",
-      {},
+  return notice(
+    "bad",
+    `${count(rows, "row")} that you changed ${rows === 1 ? "has" : "have"} also changed in the table`,
+    paragraph(
       "Nothing was saved. The table's values are struck through, and yours follow. They come from a later edit or upload, ",
       "which may be your own. Make the file agree with them, or export the table again.",
     ),
     changesTable(changes, { labels }),
-    changes.length < rows && element("p", "muted", `These are ${number(changes.length)} of them.`),
+    changes.length < rows && remark(`These are ${number(changes.length)} of them.`),
   );
 }
 
@@ -94,14 +91,11 @@ function conflictNote({ conflicts = [], conflicting_rows: rows = 0 }) {
  * @param {(option: string) => unknown} ask
  */
 export async function uploadProblem(error, file, options, retryWith, ask) {
-  if (error instanceof DOMException) {
-    const message = "The file has changed or moved since you chose it. Choose it again.";
-    return element("p", { className: "note bad", role: "alert" }, message);
-  }
+  if (error instanceof DOMException)
+    return errorNote("The file has changed or moved since you chose it. Choose it again.");
   if (error instanceof OutcomeUnknown) {
-    const text = `${messageOf(error.cause)} It may still commit. The table's history will tell.`;
-    const title = element("h2", {}, "It isn't known whether the upload was saved");
-    return element("div", { className: "note bad stack", role: "alert" }, title, element("p", {}, text));
+    const text = `${messageOf(error.cause)} It may still be saved. The table's history will tell.`;
+    return notice("bad", "It isn't known whether the upload was saved", paragraph(text));
   }
   if (error instanceof ApiError && error.problem.conflicts?.length) return conflictNote(error.problem);
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
@@ -110,7 +104,7 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
     ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
   );
   if (options.base && !options.as_edits && ["conflict", "invalid_base", "version_expired"].includes(code)) {
-    remedies.push(["base", "", "Upload without a base"]);
+    remedies.push(["base", "", "Replace the table all the same"]);
   }
   const buttons = [
     ...QUESTIONS.filter(([option]) => message.includes(`with ${option}=`)).map(([option, label]) =>
@@ -119,12 +113,11 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
     ...remedies.map(([option, value, label]) => button(label, () => retryWith(option, value))),
   ];
   const excerpt = line && (await lineOf(file, line).catch(() => undefined));
-  return element(
-    "div",
-    { className: "note bad stack", role: "alert" },
-    element("h2", {}, line && code === "invalid_csv" ? `Line ${number(line)} can't be read` : "The upload stopped"),
-    element("p", {}, message),
+  return notice(
+    "bad",
+    line && code === "invalid_csv" ? `Line ${number(line)} can't be read` : "The upload stopped",
+    paragraph(message),
     line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
-    buttons.length > 0 && element("div", "actions", ...buttons),
+    buttons.length > 0 && actions(buttons),
   );
 }

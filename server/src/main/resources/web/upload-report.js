@@ -1,35 +1,20 @@
-// What an upload would do, and what it did to rows that had been edited.
+// The parts of an upload's preview and of its report.
 
-import { readPage } from "./api.js";
 import { changesTable } from "./changes.js";
-import { badge, button, element, errorNote, fill, tile } from "./dom.js";
-import { brief, count, number } from "./format.js";
+import { actions, element, notice, paragraph, remark, tile } from "./dom.js";
+import { editCounts } from "./edits-report.js";
+import { brief, count, number, time } from "./format.js";
 import { keyColumnsOf, MATCHES } from "./keys.js";
 
-const EDITS_PER_PAGE = 100;
+const NAMED_KEYS = 5;
 
-/** @type {Record<string, {tone: "info" | "good" | "warn" | "bad", meaning: string}>} */
-const FATES = {
-  rebased: { tone: "info", meaning: "edited after the base, so put on top of the file" },
-  kept: { tone: "good", meaning: "edited earlier, and left as edited although the file differs" },
-  clash: { tone: "warn", meaning: "edited earlier, where the file has changed too" },
-  overwritten: { tone: "bad", meaning: "edited earlier, and changed by the file" },
+/** @type {Record<string, string | undefined>} */
+const SKIPPED_AS = {
+  title: "above the header",
+  comment: "as comments",
+  repeated_header: "as repeats of the header",
+  report: "as a report's dashes or totals",
 };
-
-/** @param {UploadResult} result */
-function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten, clashes: clash }) {
-  const items = Object.entries({ rebased, kept, clash, overwritten })
-    .filter(([, rows]) => rows > 0)
-    .map(([fate, rows]) =>
-      element(
-        "li",
-        {},
-        badge(`${number(rows)} ${fate === "clash" ? "clashed" : fate}`, FATES[fate].tone),
-        ` ${FATES[fate].meaning}`,
-      ),
-    );
-  return items.length > 0 && element("ul", { className: "fates", ariaLabel: "Edited rows" }, ...items);
-}
 
 /** @param {UploadResult} result */
 export function savedNothing({ mode, added, changed, removed }) {
@@ -73,11 +58,31 @@ export function laterChangesNote({ mode, base, version }) {
   );
 }
 
+/** @param {UploadResult} result */
+export function readingNotes(result) {
+  return [shapeNote(result), skippedNote(result)];
+}
+
+/** @param {UploadResult} result */
+function skippedNote({ skipped_lines: skipped }) {
+  if (!skipped?.count) return null;
+  const groups = [...new Set(skipped.first.map(({ reason }) => reason))].map((reason) => {
+    const lines = skipped.first.filter((first) => first.reason === reason).map(({ line }) => line);
+    return `${lines.length === 1 ? "line" : "lines"} ${lines.join(", ")} ${SKIPPED_AS[reason] ?? reason}`;
+  });
+  const lead = `${count(skipped.count, "line was", "lines were")} left out of the file`;
+  return element(
+    "p",
+    "note warn",
+    `${lead}${skipped.count > skipped.first.length ? ", among them" : ":"} ${groups.join("; ")}.`,
+  );
+}
+
 /**
  * How the file's top was read, which for a new table nothing else has checked.
  * @param {UploadResult} result
  */
-export function shapeNote({ created, key, match = "exact", columns }) {
+function shapeNote({ created, key, match = "exact", columns }) {
   if (!created) return null;
   const names = columns.flatMap((column, index) => [index > 0 && ", ", element("strong", {}, brief(column))]);
   return element(
@@ -95,25 +100,20 @@ export function shapeNote({ created, key, match = "exact", columns }) {
 /**
  * @param {UploadResult & {dry_run?: boolean}} result
  * @param {Query} options
- * @param {...Content} actions offered if the edits are kept
+ * @param {...Content} cures offered if the edits are kept
  */
-export function clashNote({ clashes, dry_run: isPreview }, options, ...actions) {
+export function clashNote({ clashes, dry_run: isPreview }, options, ...cures) {
   if (clashes === 0) return null;
   const kept = options.on_clash !== "file";
   const one = clashes === 1;
   const subject = kept ? `The ${one ? "edit" : "edits"}` : `The file's ${one ? "value" : "values"}`;
   const outcome = `${subject} ${isPreview ? "will be" : one ? "was" : "were"} ${kept ? "kept" : "taken"}.`;
   const clashed = isPreview ? (one ? "clashes" : "clash") : "clashed";
-  return element(
-    "div",
-    "note warn stack",
-    element("h2", {}, `${count(clashes, "edited row")} ${clashed} with this file. ${outcome}`),
-    element(
-      "p",
-      {},
-      `The file changes what someone had edited by hand${kept ? ", and may be the older of the two" : ""}.`,
-    ),
-    kept && element("div", "actions", ...actions),
+  return notice(
+    "warn",
+    `${count(clashes, "edited row")} ${clashed} with this file. ${outcome}`,
+    paragraph(`The file changes what someone had edited by hand${kept ? ", and may be the older of the two" : ""}.`),
+    kept && actions(...cures),
   );
 }
 
@@ -134,37 +134,54 @@ export function previewReport(preview, order) {
       tile(number(removed), "removed", removed ? "bad" : ""),
     ),
     editCounts(preview),
-    total === 0 && element("p", "muted", "No row would change."),
+    total === 0 && remark("No row would change."),
     samples.length > 0 && changesTable(samples, { order }),
-    samples.length < total && element("p", "muted", `A sample of the ${count(total, "row")} that would change.`),
+    samples.length < total && remark(`A sample of the ${count(total, "row")} that would change.`),
   ];
 }
 
 /**
- * The edited rows of a committed upload, a page at a time.
+ * The history keeps only so many uploads. Going back counts as one.
  * @param {import("./table.js").Table} table
- * @param {UploadResult} result
  */
-export function editsReport(table, result) {
-  const counts = editCounts(result);
-  if (!counts) return element("p", "muted", "No edited row was affected.");
-  const page = element("div", "stack");
-  const load = async (/** @type {string | null} */ cursor) => {
-    try {
-      /** @type {{edits: (RowChange & {kind: string})[], next_cursor: string | null}} */
-      const { edits, next_cursor: next } = await readPage(`${table.path}/uploads/${result.upload}/edits`, "edits", {
-        cursor,
-        limit: EDITS_PER_PAGE,
-      });
-      const hadFocus = page.contains(document.activeElement);
-      const labels = edits.map(({ kind }) => badge(kind, FATES[kind].tone));
-      const turn = (next || cursor) && button(next ? "Next rows" : "Back to the first rows", () => load(next));
-      fill(page, changesTable(edits, { labels }), turn && element("div", "actions", turn));
-      if (hadFocus && turn) turn.focus();
-    } catch (error) {
-      fill(page, errorNote(error));
-    }
-  };
-  load(null);
-  return element("div", "stack", counts, page);
+export function expiryWarning({ description }) {
+  const { oldest_version: oldest = 0, oldest_version_after_upload: kept = 0 } = description ?? {};
+  if (kept <= oldest) return null;
+  const lost = kept - oldest === 1 ? `Version ${oldest}` : `Versions ${oldest} to ${kept - 1}`;
+  const text = `${lost} will expire, since the history keeps only so many uploads, and this counts as one.`;
+  return element("p", "note warn", `${text} Export what you need first.`);
+}
+
+/**
+ * @param {{commit: Commit, keys: string[]}} takenBack
+ * @param {Content} cure
+ */
+export function takenBackWarning({ commit, keys }, cure) {
+  return notice(
+    "warn",
+    `This file takes back what the upload of version ${commit.version} changed`,
+    paragraph(
+      `That was by ${commit.token_names.join(", ")}, on ${time(commit.time)}. Rows that go back to what they were before it include `,
+      element("strong", {}, brief(keys.slice(0, NAMED_KEYS).join(", "))),
+      ". If the file was made from an earlier export, save only your own changes.",
+    ),
+    actions(cure),
+  );
+}
+
+/**
+ * @param {string | undefined} example
+ * @param {Content} cure
+ */
+export function apostropheWarning(example, cure) {
+  return notice(
+    "warn",
+    "Apostrophes would be stored in the cells",
+    paragraph(
+      "An export for a spreadsheet puts one before =, +, - and @, and this file has such cells",
+      example && [", like ", element("strong", {}, brief(example))],
+      ".",
+    ),
+    cure && actions(cure),
+  );
 }

@@ -15,7 +15,9 @@ export function nextView() {
  * Goes on from a view, unless the user has gone elsewhere meanwhile.
  * @param {AbortSignal} from
  * @param {string} address
+ * @returns {boolean} whether it did
  */
 export function goOn(from, address) {
   if (!from.aborted) location.assign(address);
+  return !from.aborted;
 }

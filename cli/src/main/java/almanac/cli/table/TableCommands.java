@@ -126,7 +126,8 @@ public final class TableCommands {
         @Option(
                 names = "--if-match",
                 paramLabel = "TAG",
-                description = "Only if the settings have not changed since `almanac status TABLE` showed this settings_tag.")
+                description =
+                        "Only if the settings have not changed since `almanac status TABLE` showed this settings_tag.")
         @Nullable
         String tag;
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.webjars.WebJarVersionLocator;
 
 /** The web page and the OpenAPI file, from the class path. They need no token, and hold nobody's data. */
 final class StaticFiles {
@@ -22,6 +23,10 @@ final class StaticFiles {
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml",
             "json", Reply.JSON_TYPE);
+
+    /** The page's libraries, by the names under which it imports them. */
+    private static final Map<String, String> LIBRARIES =
+            Map.of("/web/preact.js", "/" + new WebJarVersionLocator().fullPath("preact", "dist/preact.module.js"));
 
     /** One copy of each file, however many replies wait to be read. Only those that exist get in. */
     private final Map<String, Reply> files = new ConcurrentHashMap<>();
@@ -48,7 +53,8 @@ final class StaticFiles {
 
     private static Reply read(String folder, String name) {
         String type = PLAIN_NAME.matcher(name).matches() ? TYPES.get(name.substring(name.lastIndexOf('.') + 1)) : null;
-        try (InputStream file = type == null ? null : StaticFiles.class.getResourceAsStream(folder + name)) {
+        String path = LIBRARIES.getOrDefault(folder + name, folder + name);
+        try (InputStream file = type == null ? null : StaticFiles.class.getResourceAsStream(path)) {
             if (type == null || file == null) {
                 throw ErrorCode.NOT_FOUND.because("The web page has no such file. Start at /.");
             }

@@ -1,0 +1,67 @@
+// What an upload does to the rows that had been edited by hand.
+
+import { readPage } from "./api.js";
+import { changesTable } from "./changes.js";
+import { actions, badge, element, pager, remark, whenLoaded } from "./dom.js";
+import { number } from "./format.js";
+import { Paged } from "./latest.js";
+
+const EDITS_PER_PAGE = 100;
+
+/** @type {Record<string, {label: string, tone: Tone, meaning: string}>} by the API's name for each */
+const FATES = {
+  rebased: { label: "kept on top", tone: "info", meaning: "edited after the file was made, so put on top of it" },
+  kept: { label: "kept", tone: "good", meaning: "edited earlier, and left as edited although the file differs" },
+  clash: { label: "clashed", tone: "warn", meaning: "edited earlier, where the file has changed too" },
+  overwritten: { label: "overwritten", tone: "bad", meaning: "edited earlier, and changed by the file" },
+  settled: {
+    label: "moved on",
+    tone: "info",
+    meaning: "edited earlier, then taken over by the files, so changed along with this one",
+  },
+};
+
+/** @param {UploadResult} result */
+export function editCounts(result) {
+  const { rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten, settled_edits: settled } = result;
+  const items = Object.entries({ rebased, kept, clash: result.clashes, overwritten, settled })
+    .filter(([, rows]) => rows > 0)
+    .map(([fate, rows]) => {
+      const { label, tone, meaning } = FATES[fate];
+      return element("li", {}, badge(`${number(rows)} ${label}`, tone), ` ${meaning}`);
+    });
+  return items.length > 0 && element("ul", { class: "fates", "aria-label": "Edited rows" }, items);
+}
+
+/**
+ * @param {import("./table.js").Table} table
+ * @param {string} upload
+ * @param {string | null} cursor
+ * @returns {Promise<{edits: (RowChange & {kind: string})[], next_cursor: string | null}>}
+ */
+export function listFates(table, upload, cursor, limit = EDITS_PER_PAGE) {
+  return readPage(`${table.path}/uploads/${upload}/edits`, "edits", { cursor, limit });
+}
+
+/**
+ * The edited rows of a committed upload, a page at a time.
+ * @param {import("./table.js").Table} table
+ * @param {UploadResult} result
+ * @returns {() => Content} draws it
+ */
+export function editsReport(table, result) {
+  if (!editCounts(result)) return () => remark("No edited row was affected.");
+  const pages = new Paged((cursor) => listFates(table, result.upload, cursor));
+  return () => [
+    editCounts(result),
+    whenLoaded(pages, ({ page: { edits } }) => {
+      // A row that is in two counts is listed twice.
+      const rows = [...new Map(edits.map((edit) => [edit.key, edit])).values()];
+      const labels = rows.map(({ key }) =>
+        edits.filter((edit) => edit.key === key).map(({ kind }) => [badge(FATES[kind].label, FATES[kind].tone), " "]),
+      );
+      return changesTable(rows, { labels });
+    }),
+    pages.value && (pages.value.cursors.length > 1 || pages.page?.next_cursor) && actions(pager(pages)),
+  ];
+}

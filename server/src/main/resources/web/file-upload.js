@@ -1,0 +1,365 @@
+// One file on its way into a table: what it is, its preview, its commit, and what became of the edits.
+
+import { OutcomeUnknown } from "./api.js";
+import { hasApostrophes, storedApostrophe, withoutApostrophes } from "./apostrophes.js";
+import { confirm } from "./dialogs.js";
+import { actions, button, element, paragraph, remark } from "./dom.js";
+import { editsReport } from "./edits-report.js";
+import { exportQuestion } from "./export-question.js";
+import { formatOf } from "./files.js";
+import { focusOn } from "./focus.js";
+import { form } from "./forms.js";
+import { guardAgainstLeaving } from "./leaving.js";
+import { exportedHere, isMostly, mayHaveEdits, uploadTakenBack, versionInName } from "./own-export.js";
+import { createRef } from "./preact.js";
+import { undoUpload } from "./restore.js";
+import { drawNow, State } from "./store.js";
+import { unlessAborted } from "./timing.js";
+import { toastError, toastFrom } from "./toasts.js";
+import { UploadOptions } from "./upload-options.js";
+import { uploadProblem } from "./upload-problem.js";
+import * as report from "./upload-report.js";
+import { Overtaken, runUpload } from "./upload-run.js";
+import { Steps } from "./upload-steps.js";
+
+/** A preview sends the whole file, so above this size it waits to be asked for. */
+const PREVIEW_UNASKED_BYTES = 100e6;
+
+export class FileUpload extends State {
+  /** While it is, nothing else can start. */
+  isBusy = false;
+  /** @type {() => Content} draws the step that it has reached */
+  stage = () => null;
+  isDone = false;
+
+  #table;
+  #options;
+  #isInSight;
+  /** @type {import("./preact.js").RefObject<HTMLFormElement>} */
+  #form = createRef();
+  #hasApostrophes = false;
+  /** @type {number[]} the exports that it may be. It replaces no later version until its user has said that it is none */
+  #suspects = [];
+
+  /**
+   * @param {import("./table.js").Table} table
+   * @param {File} file
+   * @param {() => boolean} isInSight
+   */
+  constructor(table, file, isInSight) {
+    super();
+    this.file = file;
+    this.#table = table;
+    this.#options = new UploadOptions(table.description);
+    this.#isInSight = isInSight;
+    this.#recognize();
+  }
+
+  draw() {
+    return [
+      element(
+        "section",
+        { class: "stage", tabIndex: -1, "aria-label": "Upload" },
+        element("div", { key: this.stage, class: "stack" }, this.stage()),
+      ),
+      !this.isDone &&
+        form(
+          () => this.#preview(),
+          { class: "card stack", ref: this.#form, inert: this.isBusy, onInput: () => this.#offer() },
+          this.#options.draw(),
+        ),
+    ];
+  }
+
+  /**
+   * Shows a step's progress, and its failure if it fails.
+   * @template Result
+   * @param {string} title
+   * @param {() => Content} progress
+   * @param {(cancelled: AbortSignal) => Promise<Result>} step
+   */
+  async #work(title, progress, step) {
+    if (this.isBusy) return null;
+    const cancel = new AbortController();
+    this.isBusy = true;
+    this.stage = () => [
+      element(
+        "div",
+        "heading",
+        element("h2", {}, title),
+        button("Cancel", () => cancel.abort()),
+      ),
+      progress(),
+    ];
+    focusOn(".stage");
+    try {
+      return await guardAgainstLeaving(step(cancel.signal));
+    } catch (error) {
+      if (error === cancel.signal.reason) this.#offer("Cancelled. The table is unchanged.");
+      else if (error instanceof Overtaken) this.#askIfExport(this.#suspects);
+      else await this.#fail(error);
+      return null;
+    } finally {
+      this.isBusy = false;
+    }
+  }
+
+  async #recognize() {
+    const kind = await this.#work(
+      "Reading the file",
+      () => null,
+      (cancelled) => unlessAborted(this.#examine(cancelled), cancelled),
+    );
+    if (kind === "doubtful") this.#askIfExport(this.#suspects);
+    else if (kind === "export") this.#startAsEdits(this.#suspects[0]);
+    else if (kind) this.#start();
+  }
+
+  /** @param {AbortSignal} cancelled */
+  async #examine(cancelled) {
+    const { file } = this;
+    const table = this.#table;
+    const named = versionInName(table, file);
+    this.#suspects = named ? [named] : table.description ? exportedHere(table) : [];
+    this.#options.version = `${named ?? ""}`;
+    const format = await formatOf(file);
+    this.#options.named.format = format;
+    // No export has this format.
+    if (format === "jsonl" && !named) this.#suspects = [];
+    this.#hasApostrophes = !format && (await hasApostrophes(file));
+    if (!table.description) return "other";
+    if (named && file.size <= PREVIEW_UNASKED_BYTES && (await isMostly(table, file, format, named, cancelled)))
+      return (await mayHaveEdits(table)) ? "doubtful" : "export";
+    return this.#hasApostrophes || this.#suspects.some((version) => version < table.version) ? "doubtful" : "other";
+  }
+
+  /** @param {number[]} likely */
+  #askIfExport(likely) {
+    const no = () => {
+      this.#suspects = [];
+      if (this.#options.mode === "edits") this.#options.mode = "whole";
+      this.#retryWith("on_clash", "edit");
+    };
+    this.stage = exportQuestion(this.#table, likely, this.#hasApostrophes, {
+      yes: (version) => this.#startAsEdits(version),
+      no,
+    });
+    if (!this.#isInSight()) toastFrom(this.#table.name, "The upload waits for an answer in its Upload tab");
+  }
+
+  /** @param {number} version */
+  #startAsEdits(version) {
+    this.#suspects = [version];
+    this.#options.mode = "edits";
+    this.#options.version = `${version}`;
+    this.#start();
+  }
+
+  /**
+   * @param {string} option
+   * @param {string} value
+   */
+  #retryWith(option, value) {
+    if (option === "base") this.#suspects = [];
+    this.#options.set(option, value);
+    this.#start();
+  }
+
+  async #removeApostrophes() {
+    const bare = await this.#work(
+      "Reading the file",
+      () => null,
+      () => withoutApostrophes(this.file),
+    );
+    if (!bare) return;
+    this.file = bare;
+    this.#hasApostrophes = false;
+    this.#start();
+  }
+
+  #start() {
+    this.isDone = false;
+    if (this.file.size <= PREVIEW_UNASKED_BYTES) this.#preview();
+    else this.#offer();
+  }
+
+  /** @param {string} [note] */
+  #offer(note) {
+    this.isDone = false;
+    this.stage = () => [
+      note && element("p", "note", note),
+      remark("A preview sends the file and compares it with the table. It changes nothing."),
+      actions(
+        button("Preview changes", () => this.#preview(), { class: "primary" }),
+        button("Upload without a preview", () => this.#commit(this.#options.read())),
+      ),
+      this.#options.mode !== "edits" && [this.#apostropheWarning(undefined), report.expiryWarning(this.#table)],
+    ];
+  }
+
+  /**
+   * Saving as edits leaves out those of the cells that weren't changed.
+   * @param {string | undefined} example
+   */
+  #apostropheWarning(example) {
+    const remove = this.#hasApostrophes && button("Remove the apostrophes", () => this.#removeApostrophes());
+    return (example || (remove && this.#options.mode !== "edits")) && report.apostropheWarning(example, remove);
+  }
+
+  /**
+   * @template Result
+   * @param {Query} options
+   * @param {(result: any, cancelled: AbortSignal) => Promise<Result>} finish counts as a part of the last step
+   */
+  async #run(options, finish) {
+    drawNow();
+    if (this.#form.current?.reportValidity() === false) return null;
+    const steps = new Steps(Boolean(options.dry_run));
+    const newestBase = options.base ? Infinity : Math.min(...this.#suspects);
+    return this.#work(
+      options.dry_run ? "Previewing" : "Uploading",
+      () => steps.draw(),
+      async (cancelled) =>
+        finish(await runUpload(this.#table, this.file, options, steps.show, cancelled, newestBase), cancelled),
+    );
+  }
+
+  async #preview() {
+    const table = this.#table;
+    const options = this.#options.read();
+    const found = await this.#run({ ...options, dry_run: true }, async (/** @type {Preview} */ preview, cancelled) => ({
+      preview,
+      takenBack: await unlessAborted(
+        uploadTakenBack(table, preview).catch(() => undefined),
+        cancelled,
+      ),
+    }));
+    if (!found) return;
+    const { preview, takenBack } = found;
+    // The user agrees to overwrite the edits that the preview counted, and none made after it.
+    const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
+    const previewed = options.base ? table.version : preview.base;
+    const verb = preview.created
+      ? "Create"
+      : options.as_edits
+        ? "Save as edits of"
+        : options.mode
+          ? "Merge into"
+          : "Replace";
+    this.stage = () => [
+      element(
+        "div",
+        "heading",
+        element("h2", {}, "What will change"),
+        actions(
+          button("Preview again", () => this.#preview()),
+          button(`${verb} ${table.name}`, async () => (await this.#stillAgrees(previewed)) && this.#commit(agreed), {
+            class: "primary",
+          }),
+        ),
+      ),
+      table.version > previewed &&
+        element("p", "note warn", `This preview is of version ${previewed}, and the table is now at ${table.version}.`),
+      takenBack &&
+        report.takenBackWarning(
+          takenBack,
+          button("It is an export that I changed", () => this.#askIfExport([])),
+        ),
+      this.#apostropheWarning(storedApostrophe(preview)),
+      !options.as_edits && report.expiryWarning(table),
+      report.readingNotes(preview),
+      report.laterChangesNote(preview),
+      report.clashNote(
+        preview,
+        options,
+        button("Take the file's values instead", () => this.#retryWith("on_clash", "file")),
+      ),
+      report.previewReport(preview, table.description?.columns),
+    ];
+  }
+
+  /**
+   * Asks if the table has changed since the preview, and again if another upload comes while the user thinks.
+   * @param {number} previewed
+   */
+  async #stillAgrees(previewed) {
+    const table = this.#table;
+    const preview = this.stage;
+    const refresh = async () => {
+      const progress = () => remark("Checking that the preview is current…");
+      const isRead = await this.#work("Uploading", progress, async (cancelled) => {
+        await unlessAborted(table.refresh(), cancelled);
+        if (table.failure) throw table.failure;
+        return true;
+      });
+      if (isRead) this.stage = preview;
+      return isRead;
+    };
+    let seen = previewed;
+    if (!(await refresh())) return false;
+    for (let isStale = table.version > seen; isStale; isStale = (table.description?.replaced_at ?? 0) > seen) {
+      const isReplaced = !table.description || table.description.replaced_at > seen;
+      const what = isReplaced ? "Someone has replaced or dropped the table" : "Rows have been edited";
+      seen = table.version;
+      this.isBusy = true;
+      const agrees = await confirm(
+        { title: "The preview is out of date", table, accept: "Upload anyway", danger: isReplaced },
+        () =>
+          paragraph(`${what} since this preview of version ${previewed}, so the upload may do other than it shows.`),
+      );
+      this.isBusy = false;
+      if (!agrees || !(await refresh())) return false;
+    }
+    return true;
+  }
+
+  /** @param {Query} options */
+  async #commit(options) {
+    const table = this.#table;
+    const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed);
+    if (!result) return;
+    this.#suspects = [];
+    this.isDone = true;
+    table.saw(result.version);
+    table.refresh();
+    const summary = report.summaryOf(result);
+    const edits = options.as_edits ? null : editsReport(table, result);
+    const undo = async () => (await undoUpload(table, result.upload)) && this.#offer("The upload was undone.");
+    this.stage = () => [
+      element(
+        "div",
+        "heading",
+        element("h2", "done", summary),
+        actions(
+          !report.savedNothing(result) && button("Undo this upload", undo),
+          element("a", { href: table.link("rows"), class: "button primary" }, "See the rows"),
+        ),
+      ),
+      report.readingNotes(result),
+      report.changesNote(result),
+      report.clashNote(
+        result,
+        options,
+        element("a", { href: table.link("clashes"), class: "button" }, "See the clashes"),
+        // A clash lasts, so the same file settles it even after it was uploaded.
+        button("Take the file's values", () => this.#retryWith("on_clash", "file")),
+      ),
+      edits?.(),
+    ];
+    if (!this.#isInSight()) toastFrom(table.name, summary);
+  }
+
+  /** @param {unknown} error */
+  async #fail(error) {
+    const problem = await uploadProblem(
+      error,
+      this.file,
+      this.#options.read(),
+      (option, value) => this.#retryWith(option, value),
+      (option) => this.#options.ask(option),
+    );
+    this.stage = () => [problem, actions(button("Try again", () => this.#start()))];
+    const end = error instanceof OutcomeUnknown ? "may or may not be saved" : "failed";
+    if (!this.#isInSight()) toastError(`The upload to ${this.#table.name} ${end}. Its Upload tab says why.`);
+  }
+}

@@ -1,0 +1,121 @@
+// The user's edits of rows, one after another, each with its message and its Undo. They carry on if the user leaves.
+
+import { OutcomeUnknown } from "./api.js";
+import { brief, cellsOf } from "./format.js";
+import { guardAgainstLeaving } from "./leaving.js";
+import { addRow, deleteRow, saveCell } from "./row-edits.js";
+import { inTurn } from "./timing.js";
+import { dropUndo, toast, toastError, toastFrom } from "./toasts.js";
+import { undoDeletion, undoneDeletionText, undoPatch } from "./undo.js";
+import { messageOf } from "./words.js";
+
+export class RowWrites {
+  #table;
+  #left;
+  #rows;
+  /** So that the user's quick edits of one row don't conflict with each other. */
+  #inTurn = inTurn();
+  /** Only the last edit to begin may be undone: Ctrl+Z means that one, even while it is being saved. */
+  #editsBegun = 0;
+
+  /**
+   * @param {import("./table.js").Table} table
+   * @param {AbortSignal} left fires when the rows are out of sight
+   * @param {{keep: (key: string, isNew: boolean) => void, load: () => Promise<void>}} rows
+   */
+  constructor(table, left, rows) {
+    this.#table = table;
+    this.#left = left;
+    this.#rows = rows;
+  }
+
+  /**
+   * Runs an edit, then shows the rows as it left them.
+   * @template Result
+   * @param {string} what for the message if it fails, so that typed text isn't lost
+   * @param {() => Promise<Result>} edit
+   */
+  async #write(what, edit) {
+    this.#editsBegun++;
+    dropUndo();
+    const result = await guardAgainstLeaving(this.#inTurn(edit)).catch((error) => {
+      const place = this.#left.aborted ? ` in ${this.#table.name}` : "";
+      toastError(`${error instanceof OutcomeUnknown ? "Tried to" : "Couldn't"} ${what}${place}. ${messageOf(error)}`);
+    });
+    await this.#rows.load();
+    this.#table.refresh();
+    return result;
+  }
+
+  /**
+   * @param {string} text
+   * @param {() => unknown} [undo] is offered only while the rows are in sight
+   */
+  #announce(text, undo) {
+    if (this.#left.aborted) toastFrom(this.#table.name, text);
+    else toast(text, undo);
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} seen
+   * @param {string} column
+   * @param {string} value
+   * @param {() => ReturnType<typeof saveCell>} [save] another way to give the cell that value
+   */
+  async save(key, seen, column, value, save = () => saveCell(this.#table, key, seen, column, value)) {
+    this.#rows.keep(key, false);
+    const turn = this.#editsBegun + 1;
+    const saved = await this.#write(`save “${brief(value)}”`, save);
+    if (!saved) return;
+    const edited = { ...seen, [column]: value };
+    const takeBack = async () => {
+      const version = !saved.wasHeld && (await undoPatch(this.#table, key, column, value, saved.version));
+      return version
+        ? { version, replaced: value, wasHeld: true }
+        : saveCell(this.#table, key, edited, column, saved.replaced);
+    };
+    const undo = () => this.save(key, edited, column, saved.replaced, takeBack);
+    this.#announce(`Saved as version ${saved.version}`, turn === this.#editsBegun ? undo : undefined);
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} seen
+   */
+  async remove(key, seen) {
+    const turn = this.#editsBegun + 1;
+    const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
+    if (!deleted) return;
+    const { version, row, held } = deleted;
+    const takeBack = async () =>
+      (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
+    const undo = () => this.#insert(key, takeBack, (undone) => undoneDeletionText(this.#table, key, undone));
+    this.#announce(`Deleted in version ${version}`, turn === this.#editsBegun ? undo : undefined);
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} row
+   */
+  add(key, row) {
+    return this.#insert(
+      key,
+      () => addRow(this.#table, key, row),
+      async (version) => `Added in version ${version}`,
+    );
+  }
+
+  /**
+   * @param {string} key
+   * @param {() => Promise<number | null>} add
+   * @param {(version: number) => Promise<string>} report
+   */
+  async #insert(key, add, report) {
+    this.#rows.keep(key, true);
+    const version = await this.#write(`add ${brief(key)}`, add);
+    if (!version) return false;
+    this.#announce(await report(version));
+    return true;
+  }
+}
