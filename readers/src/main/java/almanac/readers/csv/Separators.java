@@ -1,6 +1,7 @@
 package almanac.readers.csv;
 
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class Separators {
             default -> option;
         };
         if (separator.length() != 1 || !isPossible(separator.charAt(0))) {
-            throw ErrorCode.INVALID_REQUEST.because("delimiter=" + option
+            throw ErrorCode.INVALID_REQUEST.because("delimiter=" + Problem.quote(option)
                     + " can't separate cells. Use comma, semicolon, tab, bar, or one ASCII character that is not a"
                     + " letter, a digit, a quote or a line break.");
         }

@@ -20,14 +20,6 @@ record Syntax(String comment, @Nullable Boolean skipsTrailing, boolean backslash
 
     static Syntax of(CsvLayout layout) {
         String comment = layout.comment();
-        if (comment != null && !comment.matches("[!#-~]{1,8}")) {
-            throw ErrorCode.INVALID_REQUEST.because("A comment can't start with " + Problem.quote(comment)
-                    + ". Give 1 to 8 ASCII characters, without spaces or quotes. In a URL, write # as %23.");
-        }
-        if (comment == null && layout.skipTrailingComments() != null) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "trailing_comments= needs the comments' mark. Give that with comment=.");
-        }
         return new Syntax(
                 comment == null ? "" : comment,
                 layout.skipTrailingComments(),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
 import java.util.List;
@@ -38,6 +39,15 @@ public final class CsvOptions {
                 choice(given, "trailing_comments", "skip", "keep"),
                 given.text("range_end"),
                 given.text("range_prefix"));
+        String comment = layout.comment();
+        if (comment != null && !comment.matches("[!#-~]{1,8}")) {
+            throw ErrorCode.INVALID_REQUEST.because("A comment can't start with " + Problem.quote(comment)
+                    + ". Give 1 to 8 ASCII characters, without spaces or quotes. In a URL, write # as %23.");
+        }
+        if (comment == null && layout.skipTrailingComments() != null) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "trailing_comments= needs the comments' mark. Give that with comment=.");
+        }
         if (layout.rangeEnd() != null && layout.rangePrefix() != null) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A range has its last address or its length. Leave out range_end= or range_prefix=.");

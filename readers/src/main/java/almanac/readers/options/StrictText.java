@@ -35,16 +35,20 @@ public final class StrictText {
         return utf8(bytes, length, "The URL");
     }
 
-    public static String utf8(byte[] bytes, int length, String what) {
+    private static String utf8(byte[] bytes, int length, String what) {
         String text = new String(bytes, 0, length, UTF_8);
         if (text.indexOf(REPLACEMENT) >= 0) {
             try {
                 UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length));
             } catch (CharacterCodingException _) {
-                throw ErrorCode.INVALID_REQUEST.because(what + " holds bytes that aren't UTF-8. Encode it as UTF-8.");
+                throw notUtf8(what);
             }
         }
         return text;
+    }
+
+    public static RuntimeException notUtf8(String what) {
+        return ErrorCode.INVALID_REQUEST.because(what + " holds bytes that aren't UTF-8. Encode it as UTF-8.");
     }
 
     /** A whole number in a range that starts at 0 or above, written in digits alone. */

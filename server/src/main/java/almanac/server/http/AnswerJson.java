@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the replies to lookups as JSON, straight from the stored bytes of their rows. */
 final class AnswerJson {
@@ -33,7 +34,11 @@ final class AnswerJson {
         for (String column : answer.schema().columns()) {
             rowOverhead += column.length() + 6;
         }
-        return 256 + keys.bytes().length + answer.rows().bytes().length + (rowOverhead + 2) * Math.max(1, keys.count());
+        long bytes = 256L + keys.bytes().length + answer.rows().bytes().length;
+        for (int index = 0; index < keys.count(); index++) {
+            bytes += answer.rows().found(index) ? rowOverhead + 2 : NULL.length + COMMA.length;
+        }
+        return bytes;
     }
 
     /** The reply to a GET of one row. */
@@ -55,26 +60,31 @@ final class AnswerJson {
     BooleanSupplier rows(Keys keys, Answer answer) {
         labels(answer);
         literal(",\"rows\":[");
-        RowJson row = new RowJson(answer.schema(), Map.of());
-        int[] next = {0};
-        return () -> {
-            int end = out.size() + SlicedReply.SLICE_BYTES / 4;
-            int index = next[0];
-            for (; index < keys.count() && out.size() < end; index++) {
-                if (index > 0) {
-                    raw(COMMA);
+        return new BooleanSupplier() {
+            private int next;
+
+            /** Made for the first row, since misses aren't counted as the work of writing the columns' names. */
+            private @Nullable RowJson row;
+
+            @Override
+            public boolean getAsBoolean() {
+                int end = out.size() + SlicedReply.SLICE_BYTES / 4;
+                for (; next < keys.count() && out.size() < end; next++) {
+                    if (next > 0) {
+                        raw(COMMA);
+                    }
+                    if (answer.rows().found(next)) {
+                        row = row == null ? new RowJson(answer.schema(), Map.of()) : row;
+                        row.write(out, keys, answer.rows(), next);
+                    } else {
+                        raw(NULL);
+                    }
                 }
-                if (answer.rows().found(index)) {
-                    row.write(out, keys, answer.rows(), index);
-                } else {
-                    raw(NULL);
+                if (next == keys.count()) {
+                    literal("]}");
                 }
+                return next < keys.count();
             }
-            next[0] = index;
-            if (index == keys.count()) {
-                literal("]}");
-            }
-            return index < keys.count();
         };
     }
 

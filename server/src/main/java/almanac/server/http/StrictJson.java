@@ -1,11 +1,18 @@
 package almanac.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.readers.options.StrictText;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +30,19 @@ import tools.jackson.core.json.JsonFactory;
  */
 final class StrictJson {
     private static final int MAX_DEPTH = 8;
+    private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
     private static final int VALUE_BYTES = 120;
     private static final int MAX_ITEMS = Math.max(Limits.KEYS_PER_LOOKUP, Limits.EDITS_PER_BATCH);
+
+    /** Past any spelling of a column's name, and short of the 50,000 bytes at which another node can't read the message. */
+    private static final int MAX_NAME_CHARS = 8 * Limits.COLUMN_NAME_BYTES;
 
     /** Empty arrays and objects take 3 bytes to send, and many times that to hold. */
     private static final int MAX_CONTAINERS = 4 * MAX_ITEMS;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Limits.JSON_BYTES)
                     .maxNumberLength(Limits.JSON_BYTES)
                     .maxStringLength(Limits.JSON_BYTES)
                     .build())
@@ -45,26 +57,35 @@ final class StrictJson {
         this.parser = parser;
     }
 
-    /** About the most memory that a body takes: as bytes, as text, as values, and as a message to another node. */
+    /**
+     * About the most memory that a body takes: as bytes, as values of up to two bytes a letter, and as a message to another
+     * node. The parser holds the value that it is reading twice more, at that size.
+     */
     static long bytesToHold(byte[] body) {
         long values = 1;
+        int valueBytes = 0;
+        int longestValue = 0;
         boolean inString = false;
         for (int at = 0; at < body.length; at++) {
+            valueBytes += inString || body[at] > ' ' ? 1 : 0;
             if (body[at] == '"') {
                 inString = !inString;
             } else if (body[at] == '\\') {
                 at++;
             } else if (!inString && (body[at] == ',' || body[at] == '{' || body[at] == '[')) {
                 values++;
+                longestValue = Math.max(longestValue, valueBytes);
+                valueBytes = 0;
             }
         }
-        return 4L * body.length + VALUE_BYTES * values;
+        return 4L * body.length + 4L * Math.max(longestValue, valueBytes) + VALUE_BYTES * values;
     }
 
     /** An empty body reads as null. */
     static @Nullable Object parse(byte[] body) {
-        String text = StrictText.utf8(body, body.length, "The body");
-        String json = text.startsWith("\uFEFF") ? text.substring(1) : text;
+        int start = Arrays.equals(body, 0, Math.min(body.length, MARK.length), MARK, 0, MARK.length) ? MARK.length : 0;
+        Reader json = new InputStreamReader(
+                new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder());
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
             Object value = parser.nextToken() == null ? null : new StrictJson(parser).value(0);
             if (parser.nextToken() != null) {
@@ -72,6 +93,9 @@ final class StrictJson {
             }
             return value;
         } catch (JacksonException e) {
+            if (e.getCause() instanceof CharacterCodingException) {
+                throw StrictText.notUtf8("The body");
+            }
             String place = e.getLocation() == null ? "" : " (" + e.getLocation().offsetDescription() + ")";
             throw ErrorCode.INVALID_REQUEST.because("The body is not valid JSON" + place + ". Correct it there.");
         }
@@ -106,6 +130,10 @@ final class StrictJson {
     private Map<String, Object> object(int depth) {
         Map<String, Object> fields = new HashMap<>();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            if (name.length() > MAX_NAME_CHARS) {
+                throw ErrorCode.INVALID_REQUEST.because("A column's name has at most " + Limits.COLUMN_NAME_BYTES
+                        + " bytes, so there is no field " + Problem.quote(name) + ". Leave it out.");
+            }
             if (fields.containsKey(whole(name))) {
                 throw ErrorCode.INVALID_REQUEST.because(
                         "The field " + Problem.quote(name) + " is given twice. Give it once.");
