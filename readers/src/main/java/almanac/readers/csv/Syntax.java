@@ -1,7 +1,5 @@
 package almanac.readers.csv;
 
-import almanac.engine.core.ErrorCode;
-import almanac.engine.core.Problem;
 import almanac.engine.port.CsvLayout;
 import org.jspecify.annotations.Nullable;
 

@@ -63,7 +63,7 @@ final class AnswerJson {
         return new BooleanSupplier() {
             private int next;
 
-            /** Made for the first row, since misses aren't counted as the work of writing the columns' names. */
+            // Made for the first row, since misses aren't counted as the work of writing the columns' names.
             private @Nullable RowJson row;
 
             @Override

@@ -84,8 +84,8 @@ final class StrictJson {
     /** An empty body reads as null. */
     static @Nullable Object parse(byte[] body) {
         int start = Arrays.equals(body, 0, Math.min(body.length, MARK.length), MARK, 0, MARK.length) ? MARK.length : 0;
-        Reader json = new InputStreamReader(
-                new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder());
+        Reader json =
+                new InputStreamReader(new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder());
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
             Object value = parser.nextToken() == null ? null : new StrictJson(parser).value(0);
             if (parser.nextToken() != null) {
