@@ -35,6 +35,7 @@ import almanac.client.WriteOptions;
 import almanac.engine.core.Role;
 import almanac.reference.Xxh3Twins;
 import almanac.server.config.NodeConfig;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.net.URI;
@@ -149,6 +150,28 @@ class ClientOnClusterTest {
 
         assertThat(table.rowsAt(2, List.of("twin")).getFirst())
                 .contains(Map.of("id", "twin", "a", padding + Xxh3Twins.SECOND));
+    }
+
+    @Test
+    void aFileOfManyPiecesHasOneDigestForTheClientAndTheCluster() {
+        Table table = almanac.table("acme", "pieces");
+        byte[] bytes = IntStream.range(0, 1400)
+                .mapToObj(row -> row + "," + "x".repeat(50_000))
+                .collect(Collectors.joining("\n", "id,a\n", "\n"))
+                .getBytes(StandardCharsets.UTF_8);
+        Csv file = Csv.of(bytes);
+        UploadOptions once = UploadOptions.DEFAULT.idempotencyKey("pieces");
+        table.replace(file, once);
+
+        assertThat(table.replace(Csv.of(() -> new ByteArrayInputStream(bytes)), once)
+                        .version())
+                .isEqualTo(1);
+        assertThat(table.replaceIfSame(List.of(file).iterator(), UploadOptions.DEFAULT))
+                .isPresent();
+        bytes[bytes.length - 2] = 'y';
+        assertThat(table.replaceIfSame(List.of(file).iterator(), UploadOptions.DEFAULT))
+                .isEmpty();
+        assertThat(refusal(() -> table.replace(file, once))).isEqualTo("idempotency_key_reused");
     }
 
     @Test

@@ -1,12 +1,6 @@
 package almanac.client;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,15 +9,14 @@ import java.util.Set;
 /**
  * The digests by which the cluster knows a table's last file.
  *
- * @param head of its first {@link #HEAD_BYTES}, so that most other files need not be read through
+ * @param head of its start, so that most other files need not be read through
+ * @param bytes its length, for the same purpose. -1 if the cluster doesn't know it
  */
-record KnownFile(String head, String digest) {
+record KnownFile(String head, String digest, long bytes) {
     /** A smaller file is sent faster than it is asked about. */
     static final long LEAST_BYTES = 4 << 20;
 
     private static final String NO_FILE = "0".repeat(64);
-
-    private static final int HEAD_BYTES = 1 << 20;
 
     /**
      * Replaces the table's rows without sending the file, if that is its last one.
@@ -58,7 +51,7 @@ record KnownFile(String head, String digest) {
         Call call = options.applyTo(Call.write("POST", tablePath + "/replace"));
         Csv first = parts.next();
         try {
-            return offer(transport, call, first, digestOfParts(first.content(), parts));
+            return offer(transport, call, first, FileDigest.ofParts(first.content(), parts));
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
         }
@@ -82,7 +75,8 @@ record KnownFile(String head, String digest) {
             return reply.path("known").asBoolean()
                     ? Optional.of(new KnownFile(
                             reply.required("head_digest").asString(),
-                            reply.required("digest").asString()))
+                            reply.required("digest").asString(),
+                            reply.path("bytes").asLong(-1)))
                     : Optional.empty();
         } catch (RefusedException refused) {
             // A cluster of an earlier release has no such route. Any other refusal is the upload's to give.
@@ -98,50 +92,9 @@ record KnownFile(String head, String digest) {
     }
 
     private boolean is(Content first, Iterator<Csv> parts) throws IOException {
-        return digestOf(first, HEAD_BYTES).equals(head)
-                && digestOfParts(first, parts).equals(digest);
-    }
-
-    private static String digestOfParts(Content first, Iterator<Csv> parts) throws IOException {
-        String part = digestOf(first, Long.MAX_VALUE);
-        if (!parts.hasNext()) {
-            return part;
-        }
-        MessageDigest all = sha256();
-        all.update(part.getBytes(US_ASCII));
-        while (parts.hasNext()) {
-            all.update(digestOf(parts.next().content(), Long.MAX_VALUE).getBytes(US_ASCII));
-        }
-        return text(all);
-    }
-
-    private static String digestOf(Content content, long maxBytes) throws IOException {
-        MessageDigest hash = sha256();
-        byte[] bytes = new byte[Content.PIECE_BYTES];
-        try (Content.Reading reading = content.open()) {
-            long left = maxBytes;
-            for (ByteBuffer piece; left > 0 && (piece = reading.next()) != null; ) {
-                while (left > 0 && piece.hasRemaining()) {
-                    int length = (int) Math.min(left, Math.min(piece.remaining(), bytes.length));
-                    piece.get(bytes, 0, length);
-                    hash.update(bytes, 0, length);
-                    left -= length;
-                }
-            }
-        }
-        return text(hash);
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static String text(MessageDigest hash) {
-        return HexFormat.of().formatHex(hash.digest());
+        return FileDigest.ofHead(first).equals(head)
+                && (bytes < 0 || first.length() < 0 || first.length() == bytes || parts.hasNext())
+                && FileDigest.ofParts(first, parts).equals(digest);
     }
 
     /**

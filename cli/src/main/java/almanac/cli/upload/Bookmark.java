@@ -31,7 +31,7 @@ final class Bookmark {
     private final Use use;
     private final Output output;
     private final String build = Fingerprints.ofBuild();
-    private Unsettled upload;
+    private volatile Unsettled upload;
 
     /** Earlier runs with these options, of which only the content can tell whether this is a rerun. */
     private List<Unsettled> lookalikes = List.of();

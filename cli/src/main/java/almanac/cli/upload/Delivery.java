@@ -15,7 +15,9 @@ import almanac.client.Upload;
 import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <ol>
  *   <li>It has the cluster fix the base under the {@link Bookmark}'s key, before any slow reading.
- *   <li>It saves the content's fingerprint, and takes an earlier run's key if that had the same.
+ *   <li>It saves the content's fingerprint, and takes an earlier run's key if that had the same. If no earlier run can have, it sends parts meanwhile.
  *   <li>It sends what the cluster lacks, and asks for the commit.
  *   <li>It reports the outcome that the cluster has recorded. Nothing else ends the bookmark.
  * </ol>
@@ -50,6 +52,9 @@ final class Delivery {
 
     private boolean hasAskedToCommit;
 
+    /** Saves the fingerprint of files whose parts are being sent. */
+    private @Nullable CompletableFuture<?> identifying;
+
     Delivery(TableName table, Bookmark bookmark, Output output, Progress progress) {
         this.bookmark = bookmark;
         this.output = output;
@@ -64,6 +69,9 @@ final class Delivery {
             outcome = way.go();
         } catch (AlmanacClientException failure) {
             outcome = Outcome.ofFailure(failure, bookmark.isRetry());
+        } finally {
+            // Or it might save the bookmark again after its end.
+            awaitIdentifying();
         }
         return switch (outcome) {
             case Outcome.Committed(UploadResult result) -> result;
@@ -90,7 +98,11 @@ final class Delivery {
     Outcome<UploadResult> inParts(InParts files) throws IOException, InterruptedException {
         if (!bookmark.knowsContent()) {
             beforeReading(() -> open(files));
-            identify(files);
+            if (bookmark.awaitsContent() || !files.isSlowToRead()) {
+                identify(files);
+            } else {
+                identifying = CompletableFuture.runAsync(() -> identifyAside(files));
+            }
         }
         return finish(files, open(files));
     }
@@ -145,6 +157,30 @@ final class Delivery {
             discardOpened();
         }
         return isRerun;
+    }
+
+    private void identifyAside(InParts files) {
+        try {
+            identify(files);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** If it failed, the content is still unknown. */
+    private void awaitIdentifying() {
+        if (identifying != null) {
+            var _ = identifying.exceptionally(_ -> null).join();
+        }
+    }
+
+    /** A later run must be able to tell that it has the same bytes. */
+    private void prepareToCommit(InParts files) throws IOException {
+        awaitIdentifying();
+        if (!bookmark.knowsContent()) {
+            identify(files);
+        }
+        hasAskedToCommit = true;
     }
 
     private Upload open(InParts files) {
@@ -205,9 +241,8 @@ final class Delivery {
                     "another build of almanac began this upload, and may have cut the file elsewhere. So it was aborted,"
                             + " and wrote nothing.\nThe same command now starts a new one, over whatever came since.");
         }
-        if (saved.isEmpty() && bookmark.knowsContent()) {
-            hasAskedToCommit = true;
-            if (files.commitIfSame(upload).isPresent()) {
+        if (saved.isEmpty() && (identifying != null || bookmark.knowsContent())) {
+            if (files.commitIfSame(upload, () -> prepareToCommit(files)).isPresent()) {
                 output.remark("This is the table's last file again, so it was not sent.");
                 return;
             }
@@ -216,10 +251,7 @@ final class Delivery {
             output.remark("Resuming upload " + upload.id() + ", which has " + count(saved.size(), "part") + ".");
         }
         int parts = files.sendParts(upload, part -> !saved.contains(part));
-        if (!bookmark.knowsContent()) {
-            identify(files);
-        }
-        hasAskedToCommit = true;
+        prepareToCommit(files);
         upload.startCommit(parts);
     }
 

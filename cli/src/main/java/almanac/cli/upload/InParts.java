@@ -10,16 +10,22 @@ import java.util.function.IntPredicate;
 
 /** The steps of an upload in parts, which a later run can take up. {@link Delivery} puts them in order. */
 interface InParts {
+    interface Step {
+        void run() throws IOException;
+    }
+
     Upload open(String idempotencyKey);
 
     /** Of the content, which this reads through. */
     long fingerprint() throws IOException;
 
+    boolean isSlowToRead() throws IOException;
+
     /** Whether this program chooses where the parts end. */
     boolean isCutHere();
 
     /** Commits the upload without its parts, if they are the table's last file. */
-    Optional<UploadResult> commitIfSame(Upload upload) throws IOException;
+    Optional<UploadResult> commitIfSame(Upload upload, Step beforeCommit) throws IOException;
 
     /** Sends the parts that the cluster lacks, and returns how many there are in all. */
     int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException;

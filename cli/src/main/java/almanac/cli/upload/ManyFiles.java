@@ -89,12 +89,17 @@ final class ManyFiles implements InParts {
     }
 
     @Override
+    public boolean isSlowToRead() {
+        return sizes.stream().mapToLong(size -> size).sum() > Fingerprints.RANGE_BYTES;
+    }
+
+    @Override
     public boolean isCutHere() {
         return false;
     }
 
     @Override
-    public Optional<UploadResult> commitIfSame(Upload upload) {
+    public Optional<UploadResult> commitIfSame(Upload upload, Step beforeCommit) {
         return Optional.empty();
     }
 

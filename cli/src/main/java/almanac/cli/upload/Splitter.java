@@ -42,7 +42,7 @@ final class Splitter implements AutoCloseable {
         this.source = source;
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
-        this.text = new TextInput(dialect, Limits.UPLOAD_BYTES);
+        this.text = new TextInput(dialect, Limits.UPLOAD_BYTES, _ -> {});
         HeaderSearch search = new HeaderSearch(dialect, 1);
         Header found = null;
         while (found == null) {

@@ -57,7 +57,8 @@ final class Transfer implements InParts {
         return options.merge ? table.beginMerge(given) : table.beginReplace(given);
     }
 
-    boolean isSlowToRead() throws IOException {
+    @Override
+    public boolean isSlowToRead() throws IOException {
         return source.sizeBytes() > Fingerprints.RANGE_BYTES;
     }
 
@@ -100,14 +101,14 @@ final class Transfer implements InParts {
     }
 
     @Override
-    public Optional<UploadResult> commitIfSame(Upload upload) throws IOException {
+    public Optional<UploadResult> commitIfSame(Upload upload, Step beforeCommit) throws IOException {
         if (options.merge || options.asEdits) {
             return Optional.empty();
         }
         progress.show(() -> "Comparing with the table's last file");
         try (Source again = source.again();
                 Splitter splitter = split(again)) {
-            Iterator<Csv> parts = Stream.generate(() -> nextPart(splitter))
+            Iterator<Csv> parts = Stream.generate(() -> nextPart(splitter, beforeCommit))
                     .takeWhile(Optional::isPresent)
                     .map(part -> meter.body(part.get().text(), 0))
                     .iterator();
@@ -118,10 +119,13 @@ final class Transfer implements InParts {
         }
     }
 
-    private Optional<Part> nextPart(Splitter splitter) {
+    private Optional<Part> nextPart(Splitter splitter, Step atEnd) {
         try {
             Part part = splitter.next();
             source.requireUnchanged();
+            if (part == null) {
+                atEnd.run();
+            }
             return Optional.ofNullable(part);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

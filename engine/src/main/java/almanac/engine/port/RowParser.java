@@ -54,8 +54,8 @@ public interface RowParser {
          */
         <T> Reading<T> read(Schema schema, Supplier<Handler<T>> handlers);
 
-        /** Reads to the end without parsing, and returns the digests of what it read. */
-        CompletableFuture<FileDigests> skip();
+        /** Reads to the end without parsing, and returns the digest of what it read. */
+        CompletableFuture<String> skip();
 
         /** Stops any reading, which fails its futures. */
         @Override
@@ -80,7 +80,7 @@ public interface RowParser {
 
     /**
      * @param bytes the size of the file, unzipped
-     * @param digest their SHA-256. In a part that an earlier build saved, it is their XXH3
+     * @param digest of some {@link DigestKind}
      * @param head the same hash of their first {@link #HEAD_BYTES}. Null in a part that an earlier release saved
      * @param endsInsideLine whether the file has no final line break, as one that was cut mostly hasn't
      * @param skipped null in a part that an earlier release saved
@@ -124,5 +124,5 @@ public interface RowParser {
      * @param part counts from 1
      * @param quotaBytes the tenant's storage quota, which also bounds a file that must wait on the builder's disk
      */
-    CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes);
+    CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest);
 }

@@ -5,7 +5,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
-import almanac.engine.port.FileDigests;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
@@ -18,25 +18,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One file on its way into the parser. Nothing is read until it is asked for. */
 final class Intake implements AutoCloseable {
     private final Node node;
-    private final Supplier<CompletableFuture<RowParser.Source>> opener;
+    private final Function<DigestKind, CompletableFuture<RowParser.Source>> opener;
     private final RowParser.Dialect dialect;
     /** The file's own names for those of the table's columns that it spells otherwise. */
     private final Map<String, String> spelled = new HashMap<>();
 
     private @Nullable CompletableFuture<RowParser.Source> source;
     private RowParser.@Nullable Reading<?> reading;
-    private @Nullable CompletableFuture<FileDigests> digests;
+    private @Nullable CompletableFuture<String> digest;
+    private DigestKind kind = DigestKind.PIECES;
 
     Intake(Node node, RowParser parser, Body body, RowParser.Dialect dialect, int part, long quotaBytes) {
         this.node = node;
         this.dialect = dialect;
-        this.opener = () -> parser.open(body, dialect, part, quotaBytes);
+        this.opener = digestKind -> parser.open(body, dialect, part, quotaBytes, digestKind);
     }
 
     RowParser.Dialect dialect() {
@@ -79,38 +81,41 @@ final class Intake implements AutoCloseable {
         return rows;
     }
 
-    /** Reads to the end. A file that can't be read as CSV has empty digests, which no committed file has. */
-    FileDigests digests() {
+    /** Reads to the end. Empty if the file can't be read. */
+    Optional<String> digest() {
         try {
-            return node.await(digesting());
+            return Optional.of(node.await(digesting()));
         } catch (AlmanacException e) {
             // A body that was damaged on its way is as good as cut short.
             if (!e.code().isRefusal() || e.code() == ErrorCode.DIGEST_MISMATCH) {
                 throw e;
             }
-            return new FileDigests("", "");
+            return Optional.empty();
         }
     }
 
-    /** Reads to the end, and throws if only this node's memory keeps it from the file's digests. */
-    void requireRoomToRead() {
+    /**
+     * As {@link #digest}, but one that can be compared with a stored digest. Throws if only this node's memory keeps it from that,
+     * or if the reading has begun with another kind. The next try then meets the stored digest before it reads.
+     */
+    Optional<String> digestLike(String stored) {
+        DigestKind wanted = DigestKind.of(stored);
+        kind = source == null ? wanted : kind;
         try {
-            node.await(digesting());
+            if (DigestKind.of(node.await(digesting())) != wanted && kind != wanted) {
+                throw Upload.overtaken();
+            }
         } catch (AlmanacException e) {
-            if (NodeLimit.isCauseOf(e)) {
+            if (NodeLimit.isCauseOf(e) || !e.code().isRefusal()) {
                 throw e;
             }
         }
+        return digest();
     }
 
     /** Empty if the file is slow or unreadable. Throws if it was cut short, since no refusal may then bind its key. */
     Optional<String> digestWithin(long millis) {
         return node.scheduler().awaitDone(digesting(), millis) ? digest() : Optional.empty();
-    }
-
-    /** As {@link #digestWithin}, however long it takes. */
-    Optional<String> digest() {
-        return Optional.of(digests().sha256()).filter(found -> !found.isEmpty());
     }
 
     @Override
@@ -120,20 +125,19 @@ final class Intake implements AutoCloseable {
         }
     }
 
-    /** An earlier build's outcome is met before any rows are read, so only a file that is skipped needs its XXH3. */
-    private CompletableFuture<FileDigests> digesting() {
-        if (digests == null && reading != null) {
+    private CompletableFuture<String> digesting() {
+        if (digest == null && reading != null) {
             reading.discardRest();
-            digests = reading.end().thenApply(totals -> new FileDigests(totals.digest(), ""));
-        } else if (digests == null) {
-            digests = source().thenCompose(RowParser.Source::skip);
+            digest = reading.end().thenApply(RowParser.Totals::digest);
+        } else if (digest == null) {
+            digest = source().thenCompose(RowParser.Source::skip);
         }
-        return digests;
+        return digest;
     }
 
     private CompletableFuture<RowParser.Source> source() {
         if (source == null) {
-            source = opener.get();
+            source = opener.apply(kind);
         }
         return source;
     }

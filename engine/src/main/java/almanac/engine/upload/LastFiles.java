@@ -11,7 +11,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Sha256;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
-import almanac.engine.port.FileDigests;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
 import almanac.engine.protocol.Builders;
@@ -43,6 +43,7 @@ public final class LastFiles {
      * @param reading the fingerprint of the options that decide which rows its bytes are
      * @param rows as many as it had. A purge takes some out under the same version
      * @param skipped the lines that were left out of it, for the reply to a client that doesn't send it again
+     * @param bytes of all its parts, unzipped. Null if an earlier release took it
      */
     public record Known(
             String head,
@@ -50,12 +51,13 @@ public final class LastFiles {
             long reading,
             long baseVersion,
             long rows,
-            @Nullable SkippedLines skipped) {
+            @Nullable SkippedLines skipped,
+            @Nullable Long bytes) {
         static final Family<Known> FAMILY = Family.of("last-file/", Known.class);
 
         private boolean isOf(Table table) {
             return table.exists()
-                    && !FileDigests.isXxh3(digest)
+                    && DigestKind.of(digest) != DigestKind.XXH3
                     && table.base().version() == baseVersion
                     && table.base().file().rows() == rows;
         }
@@ -114,18 +116,24 @@ public final class LastFiles {
                 || bytes < node.sizes().keyedBytes() / LEAST_SHARE
                 || parts.stream()
                         .anyMatch(part -> part.dialect() != first.dialect()
-                                || FileDigests.isXxh3(part.totals().digest()))) {
+                                || DigestKind.of(part.totals().digest()) == DigestKind.XXH3)) {
             return null;
         }
         String digests = parts.stream().map(part -> part.totals().digest()).collect(Collectors.joining());
         String digest = parts.size() == 1 ? digests : HexFormat.of().formatHex(Sha256.of(digests));
-        return new Known(head, digest, readingOf(first.dialect(), upload), 0, 0, null);
+        return new Known(head, digest, readingOf(first.dialect(), upload), 0, 0, null, bytes);
     }
 
     /** After the file's commit. */
     void remember(TableName name, Known file, UploadResult result) {
         Known known = new Known(
-                file.head(), file.digest(), file.reading(), result.version(), result.rows(), result.skipped());
+                file.head(),
+                file.digest(),
+                file.reading(),
+                result.version(),
+                result.rows(),
+                result.skipped(),
+                file.bytes());
         Tasks.attempt("remember a last file", () -> {
             Versioned<Known> record = node.catalog().read(Known.FAMILY, name.toString());
             if (record.value() == null || record.get().baseVersion() < known.baseVersion()) {

@@ -15,7 +15,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
-import almanac.engine.port.FileDigests;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.KeyedWrites;
@@ -127,9 +127,7 @@ public final class Uploads {
         }
         if (end.upload() != draft.id() && end.digest() != null && !digest.equals(end.digest())) {
             // Digests of two kinds say nothing of each other, but the file will.
-            throw FileDigests.isXxh3(digest) == FileDigests.isXxh3(end.digest())
-                    ? Request.keyReused()
-                    : LastFiles.unknown();
+            throw DigestKind.of(digest) == DigestKind.of(end.digest()) ? Request.keyReused() : LastFiles.unknown();
         }
         return end.orThrow();
     }
@@ -221,9 +219,8 @@ public final class Uploads {
         if (end.digest() == null) {
             return isOfOneFile(end) && end.read() != null && !body.repeats(end.read());
         }
-        intake.requireRoomToRead();
-        String digest = intake.digests().like(end.digest());
-        if (!digest.isEmpty()) {
+        String digest = intake.digestLike(end.digest()).orElse(null);
+        if (digest != null) {
             return !digest.equals(end.digest());
         }
         if (hasSeenAll(end) && body.repeats(requireNonNull(end.read()))) {

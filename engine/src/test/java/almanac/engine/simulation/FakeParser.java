@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Sha256;
 import almanac.engine.port.Body;
-import almanac.engine.port.FileDigests;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
@@ -40,7 +40,7 @@ final class FakeParser implements RowParser {
     }
 
     @Override
-    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
+    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest) {
         return life.spawn(() -> new Reader(body, part));
     }
 
@@ -117,8 +117,8 @@ final class FakeParser implements RowParser {
         }
 
         @Override
-        public CompletableFuture<FileDigests> skip() {
-            return life.spawn(() -> new FileDigests(readToEnd(), ""));
+        public CompletableFuture<String> skip() {
+            return life.spawn(this::readToEnd);
         }
 
         @Override

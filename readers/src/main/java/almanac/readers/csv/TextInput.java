@@ -5,18 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Problem;
-import almanac.engine.port.FileDigests;
-import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
-import almanac.engine.port.SkippedLines;
 import java.nio.charset.Charset;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the pieces of a body and gives its text as UTF-8, not yet validated, or Parquet as it is. For one thread at a time. */
 public final class TextInput implements AutoCloseable {
     private final @Nullable Unzipper unzipper;
     private final Transcoder transcoder;
-    private final Digester digester = new Digester();
+    private final Consumer<Slice> onBytes;
     private final long limitBytes;
     private final FileFormat format;
     private Slice plain = Slice.EMPTY;
@@ -29,7 +27,9 @@ public final class TextInput implements AutoCloseable {
     private boolean skipping;
     private boolean insideLine;
 
-    public TextInput(Dialect dialect, long limitBytes) {
+    /** @param onBytes sees the file's unzipped bytes, before they become text */
+    public TextInput(Dialect dialect, long limitBytes, Consumer<Slice> onBytes) {
+        this.onBytes = onBytes;
         this.limitBytes = limitBytes;
         format = dialect.encoding().format();
         transcoder = new Transcoder(charset(dialect.encoding().charset()));
@@ -71,7 +71,7 @@ public final class TextInput implements AutoCloseable {
             throw ErrorCode.TOO_LARGE.because(
                     "The file is over the limit of " + (limitBytes >> 30) + " GiB, unzipped. Split the table.");
         }
-        digester.add(next);
+        onBytes.accept(next);
         Slice text =
                 skipping ? Slice.EMPTY : format == FileFormat.PARQUET ? next : transcoder.convert(checked(next), ended);
         if (text.length() > 0) {
@@ -85,7 +85,7 @@ public final class TextInput implements AutoCloseable {
         return insideLine;
     }
 
-    /** From here on only counts and digests the bytes. */
+    /** From here on the bytes become no text. */
     public void skipText() {
         skipping = true;
     }
@@ -111,18 +111,6 @@ public final class TextInput implements AutoCloseable {
     /** The unzipped bytes read so far. */
     public long bytes() {
         return bytes;
-    }
-
-    /** Of the whole file. */
-    public RowParser.Totals totals(int part, boolean endsInsideLine) {
-        requireWhole(part);
-        return new RowParser.Totals(
-                bytes, digests().sha256(), digester.head(), endsInsideLine, SkippedLines.OfPart.NONE);
-    }
-
-    /** Once the file has ended. */
-    public FileDigests digests() {
-        return digester.digests();
     }
 
     @Override

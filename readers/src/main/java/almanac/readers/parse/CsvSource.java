@@ -8,7 +8,6 @@ import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Schema;
@@ -55,6 +54,7 @@ final class CsvSource implements RowParser.Source {
     private final TextMemory memory;
     private final HeaderPhase opening;
     private final TextInput input;
+    private final Digester digester;
     /** Fails when the source is closed. */
     private final CompletableFuture<Void> open = new CompletableFuture<>();
 
@@ -66,7 +66,8 @@ final class CsvSource implements RowParser.Source {
 
     private Slice afterHeader = Slice.of(new byte[0]);
 
-    CsvSource(Body body, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory) {
+    CsvSource(Body body, RowParser.Dialect dialect, int part, Digester digester, Lanes lanes, TextMemory memory) {
+        this.digester = digester;
         this.body = body;
         this.layout = dialect.layout();
         this.part = part;
@@ -74,7 +75,7 @@ final class CsvSource implements RowParser.Source {
         this.memory = memory;
 
         opening = new HeaderPhase(new HeaderSearch(dialect, part));
-        input = new TextInput(dialect, Limits.UPLOAD_BYTES);
+        input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
     }
 
     CompletableFuture<RowParser.Source> readHeader() {
@@ -124,7 +125,7 @@ final class CsvSource implements RowParser.Source {
     }
 
     @Override
-    public CompletableFuture<FileDigests> skip() {
+    public CompletableFuture<String> skip() {
         SkipPhase skipping = new SkipPhase();
         failOnClose(skipping.result);
         skipping.result.whenComplete((_, _) -> close());
@@ -257,12 +258,12 @@ final class CsvSource implements RowParser.Source {
     }
 
     private final class SkipPhase implements Phase {
-        final CompletableFuture<FileDigests> result = new CompletableFuture<>();
+        final CompletableFuture<String> result = new CompletableFuture<>();
 
         @Override
         public boolean accept(Slice text, boolean last) {
             if (last) {
-                result.complete(input.digests());
+                result.complete(digester.digest());
             }
             return !last;
         }
@@ -291,7 +292,8 @@ final class CsvSource implements RowParser.Source {
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
                 cutter.checkEnd();
-                RowParser.Totals totals = input.totals(part, input.endsInsideLine());
+                input.requireWhole(part);
+                RowParser.Totals totals = digester.totals(input.endsInsideLine());
                 SkippedLines comments = cutter.takeComments();
                 Header top = requireNonNull(header);
                 pipeline.finish((skipped, lines) -> totals.with(top.skipped(comments, skipped, lines)));

@@ -17,13 +17,16 @@ final class Lanes implements AutoCloseable {
 
     /** All the work of small uploads. */
     final ExecutorService quick;
-    /** The serial part of each large upload: unzipping, the digest and cutting. */
+    /** The serial part of each large upload: unzipping and cutting. */
     final ExecutorService reading;
     /** Parsing and packing. */
     final ExecutorService bulk;
 
     /** Parsing and comparing. */
     private final ExecutorService comparing;
+
+    final Hashers hashers;
+    private final ThreadPoolExecutor hashing;
 
     final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
 
@@ -35,6 +38,9 @@ final class Lanes implements AutoCloseable {
         reading = pool(named("reading"), threads);
         bulk = pool(yielding.apply("parse-bulk"), threads);
         comparing = comparingThreads == threads ? bulk : pool(yielding.apply("parse-compare"), comparingThreads);
+        hashing = pool(yielding.apply("parse-hash"), threads);
+        hashing.setRejectedExecutionHandler((task, _) -> task.run());
+        hashers = new Hashers(hashing, threads);
         timer.setRemoveOnCancelPolicy(true);
     }
 
@@ -46,10 +52,10 @@ final class Lanes implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        List.of(quick, reading, bulk, comparing).forEach(ExecutorService::shutdown);
+        List.of(quick, reading, bulk, comparing, hashing).forEach(ExecutorService::shutdown);
     }
 
-    private static ExecutorService pool(ThreadFactory factory, int threads) {
+    private static ThreadPoolExecutor pool(ThreadFactory factory, int threads) {
         ThreadPoolExecutor pool =
                 new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
         // Only a closed pool rejects, and sources may still be closed after it.

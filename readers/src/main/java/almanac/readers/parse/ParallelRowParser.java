@@ -6,6 +6,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -39,20 +40,22 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
-        CompletableFuture<Source> file = openAsWritten(body, dialect, part, quotaBytes);
+    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest) {
+        CompletableFuture<Source> file =
+                openAsWritten(body, dialect, part, quotaBytes, new Digester(digest, lanes.hashers));
         return RangeSource.isNeededFor(dialect.layout())
                 ? file.thenApply(source -> new RangeSource(source, dialect, part, lanes, memory))
                 : file;
     }
 
-    private CompletableFuture<Source> openAsWritten(Body body, Dialect dialect, int part, long quotaBytes) {
+    private CompletableFuture<Source> openAsWritten(
+            Body body, Dialect dialect, int part, long quotaBytes, Digester digester) {
         try {
             if (dialect.encoding().format() == FileFormat.CSV) {
-                return new CsvSource(body, dialect, part, lanes, memory).readHeader();
+                return new CsvSource(body, dialect, part, digester, lanes, memory).readHeader();
             }
             refuseCsvOptions(dialect);
-            ThreadedSource source = new ThreadedSource(body, dialect, part, lanes, memory);
+            ThreadedSource source = new ThreadedSource(body, dialect, part, digester, lanes, memory);
             return source.readHeader(
                     dialect.encoding().format() == FileFormat.PARQUET
                             ? new ParquetReader(source, spools, pages, quotaBytes, dialect.mostColumns())

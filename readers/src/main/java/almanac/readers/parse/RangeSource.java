@@ -1,7 +1,6 @@
 package almanac.readers.parse;
 
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.Schema;
 import almanac.format.rows.RowFile;
@@ -37,7 +36,7 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     }
 
     @Override
-    public CompletableFuture<FileDigests> skip() {
+    public CompletableFuture<String> skip() {
         return file.skip();
     }
 

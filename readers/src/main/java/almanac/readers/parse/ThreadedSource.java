@@ -7,7 +7,6 @@ import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.Schema;
 import almanac.readers.csv.CsvFault;
@@ -45,6 +44,7 @@ final class ThreadedSource implements RowParser.Source {
     final TextMemory memory;
     final Lanes lanes;
     final TextInput input;
+    private final Digester digester;
 
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("parse-file").factory());
@@ -61,14 +61,15 @@ final class ThreadedSource implements RowParser.Source {
     private volatile @Nullable Reader reader;
     private @Nullable CompletableFuture<byte[]> nextPiece;
 
-    ThreadedSource(Body body, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory) {
+    ThreadedSource(Body body, RowParser.Dialect dialect, int part, Digester digester, Lanes lanes, TextMemory memory) {
+        this.digester = digester;
         this.body = body;
         this.format = dialect.encoding().format();
         this.layout = dialect.layout();
         this.part = part;
         this.lanes = lanes;
         this.memory = memory;
-        input = new TextInput(dialect, Limits.UPLOAD_BYTES);
+        input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
     }
 
     CompletableFuture<RowParser.Source> readHeader(Reader with) {
@@ -94,7 +95,8 @@ final class ThreadedSource implements RowParser.Source {
         run(queue.end(), () -> {
             try {
                 requireNonNull(reader).readRows(places, handlers, queue);
-                RowParser.Totals totals = input.totals(part, format == FileFormat.JSONL && input.endsInsideLine());
+                input.requireWhole(part);
+                RowParser.Totals totals = digester.totals(format == FileFormat.JSONL && input.endsInsideLine());
                 queue.finish((_, _) -> totals);
             } catch (RuntimeException e) {
                 queue.failAfterChunks(e);
@@ -104,14 +106,14 @@ final class ThreadedSource implements RowParser.Source {
     }
 
     @Override
-    public CompletableFuture<FileDigests> skip() {
-        CompletableFuture<FileDigests> result = new CompletableFuture<>();
+    public CompletableFuture<String> skip() {
+        CompletableFuture<String> result = new CompletableFuture<>();
         run(result, () -> {
             input.skipText();
             while (!input.ended()) {
                 nextText();
             }
-            result.complete(input.digests());
+            result.complete(digester.digest());
         });
         return result;
     }

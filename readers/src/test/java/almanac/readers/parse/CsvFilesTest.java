@@ -17,6 +17,7 @@ import almanac.engine.core.Encoding.Compression;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.RowParser.Source;
@@ -251,7 +252,7 @@ class CsvFilesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBombComesOutInSmallPiecesUntilTheLimit(boolean zstd) {
-        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20)) {
+        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20, _ -> {})) {
             input.feed(zstd ? Zstd.compress(new byte[40 << 20]) : gzip(new byte[40 << 20]));
             AlmanacException refusal = refusal(() -> {
                 while (!input.ended()) {
@@ -264,8 +265,8 @@ class CsvFilesTest {
 
     @Test
     void cellsAreStoredInTheSchemasOrder() {
-        Source source =
-                parser.open(body("B,Key,a\n2,k,1\n"), PLAIN, 1, Long.MAX_VALUE).join();
+        Source source = parser.open(body("B,Key,a\n2,k,1\n"), PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
+                .join();
         assertThat(Uploads.parse(source, new Schema(List.of("a", "key", "b"), 1))
                         .rows())
                 .containsExactly(List.of("k", "1", "2"));
@@ -300,8 +301,9 @@ class CsvFilesTest {
     }
 
     private String skip(Body body, Dialect dialect) {
-        try (Source source = parser.open(body, dialect, 1, Long.MAX_VALUE).join()) {
-            return source.skip().join().sha256();
+        try (Source source =
+                parser.open(body, dialect, 1, Long.MAX_VALUE, DigestKind.PIECES).join()) {
+            return source.skip().join();
         }
     }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
 import java.util.List;
@@ -85,7 +86,11 @@ class LeftOutLinesTest {
     @Test
     void tableWithTheHeadersColumnsSettlesTheDoubt() {
         try (RowParser.Source source = parser.open(
-                        body("# Ann,Bob\nk,v\na,x\n"), Uploads.dialect("comment=#"), 1, Long.MAX_VALUE)
+                        body("# Ann,Bob\nk,v\na,x\n"),
+                        Uploads.dialect("comment=#"),
+                        1,
+                        Long.MAX_VALUE,
+                        DigestKind.PIECES)
                 .join()) {
             assertThat(source.headerFor(() -> List.of("V", "k"))).containsExactly("k", "v");
             assertThat(refusal(() -> source.headerFor(() -> List.of("Ann", "Bob"))))

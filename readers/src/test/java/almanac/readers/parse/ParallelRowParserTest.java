@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser.Reading;
 import almanac.engine.port.RowParser.Source;
@@ -92,7 +93,8 @@ class ParallelRowParserTest {
                                 thenWaits(numbered(sender == 0 ? 2_000_000 : 20_000), new CompletableFuture<>()),
                                 PLAIN,
                                 1,
-                                Long.MAX_VALUE)
+                                Long.MAX_VALUE,
+                                DigestKind.PIECES)
                         .join());
                 stalled.add(sources.getLast().read(SCHEMA, Uploads.Gathering::new));
                 if (sender > 0) {
@@ -122,7 +124,7 @@ class ParallelRowParserTest {
                     asked.add(piece);
                     return piece;
                 });
-                parser.open(slow, PLAIN, 1, Long.MAX_VALUE)
+                parser.open(slow, PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
                         .thenAccept(source ->
                                 source.read(SCHEMA, Uploads.Gathering::new).discardRest());
             }
@@ -147,7 +149,7 @@ class ParallelRowParserTest {
     @Test
     void smallUploadsFinishWhileEveryBulkThreadIsTaken() {
         try (ParallelRowParser parser = Uploads.parser(1, 256 << 20);
-                Source large = parser.open(body(numbered(200_000)), PLAIN, 1, Long.MAX_VALUE)
+                Source large = parser.open(body(numbered(200_000)), PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
                         .join()) {
             CompletableFuture<Void> taken = new CompletableFuture<>();
             CompletableFuture<Void> released = new CompletableFuture<>();

@@ -10,6 +10,7 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
@@ -77,7 +78,8 @@ final class Uploads {
     record Parsed(List<List<String>> rows, LineNumbers lines, RowParser.Totals totals) {}
 
     static Parsed parse(RowParser parser, Body body, Dialect dialect, int part) {
-        try (Source source = parser.open(body, dialect, part, Long.MAX_VALUE).join()) {
+        try (Source source = parser.open(body, dialect, part, Long.MAX_VALUE, DigestKind.PIECES)
+                .join()) {
             return parse(source, new Schema(source.header(), 0));
         }
     }
@@ -97,7 +99,8 @@ final class Uploads {
     }
 
     static Table table(RowParser parser, Body body, Dialect dialect, Duplicates duplicates) {
-        try (Source source = parser.open(body, dialect, 1, Long.MAX_VALUE).join()) {
+        try (Source source =
+                parser.open(body, dialect, 1, Long.MAX_VALUE, DigestKind.PIECES).join()) {
             Map<String, List<String>> rows = new HashMap<>();
             for (List<String> row :
                     parse(source, new Schema(source.header(), 0)).rows()) {

@@ -146,6 +146,9 @@ final class UploadRoutes {
                                     .size());
                     if (known != null) {
                         fields.putAll(Reply.fields("head_digest", known.head(), "digest", known.digest()));
+                        if (known.bytes() != null) {
+                            fields.put("bytes", known.bytes());
+                        }
                     }
                     return fields;
                 },
