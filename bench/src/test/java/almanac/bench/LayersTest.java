@@ -16,7 +16,7 @@ class LayersTest {
     /** A line for each module: its packages, lowest first. The module's own package comes after them. */
     private static final String MODULES = """
             reference
-            format bytes cells keyed codec rows view rule snapshot
+            format bytes cells keyed codec legacy rows view rule snapshot
             engine core port task admit cluster catalog storage node tenant history copy rebase \
                 protocol lookup commit build upload maintain clean place
             readers options csv parquet parse

@@ -92,11 +92,11 @@ class FrozenFormatsTest {
         List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies")).stream()
                 .filter(file -> !isOnlyStaged(file, transcript))
                 .toList();
-        List<Path> unnamed = new ArrayList<>();
+        List<Path> outdated = new ArrayList<>();
         for (Path file : copies) {
             Files.setLastModifiedTime(file, LONG_AGO);
-            if (archive.toString().contains("preview") && !isKeyedFile(file)) {
-                unnamed.add(file);
+            if (!isKeyedFile(file)) {
+                outdated.add(file);
             }
         }
         clusters.add(LocalCluster.open(config.folder()));
@@ -111,9 +111,9 @@ class FrozenFormatsTest {
         replay(transcript.lasting(), config, VARYING);
         replay(transcript.past(), config, VARYING);
         for (Path file : copies) {
-            assertThat(Files.getLastModifiedTime(file).equals(LONG_AGO))
-                    .as("%s is used as it is, unless it was made with no check of its name", file)
-                    .isEqualTo(!unnamed.contains(file));
+            assertThat(file.toFile().lastModified() == LONG_AGO.toMillis())
+                    .as("%s is used as it is, unless it has unpacked rows or their index", file)
+                    .isEqualTo(!outdated.contains(file));
         }
         replay(underTodaysRule(transcript.onward()), config, VARYING);
         clusters.getLast().down();

@@ -3,11 +3,16 @@ package almanac.engine.build;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.protocol.Part;
 import almanac.format.bytes.Address;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
+import almanac.format.rows.Packing;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a builder knows of one upload across its parts. All of it can be worked out again. */
 public final class Arrivals implements AutoCloseable {
@@ -18,6 +23,8 @@ public final class Arrivals implements AutoCloseable {
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private long bytes;
+    private @Nullable Schema packedSchema;
+    private SoftReference<@Nullable Packing> packing = new SoftReference<>(null);
 
     public Arrivals(
             Staging staging,
@@ -30,6 +37,17 @@ public final class Arrivals implements AutoCloseable {
         this.previous = previous;
         this.headStart = headStart;
         saved.forEach((number, part) -> note(number, part.get().recordBytes()));
+    }
+
+    /** Parts in the same columns share what has been learnt from their rows, while the heap has room for it. */
+    public Packing packing(Schema schema, KeyHash hash) {
+        Packing shared = schema.equals(packedSchema) ? packing.get() : null;
+        if (shared == null) {
+            shared = new Packing(hash);
+            packedSchema = schema;
+            packing = new SoftReference<>(shared);
+        }
+        return shared;
     }
 
     /** The records of the other parts. */

@@ -21,7 +21,7 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
-import almanac.format.rows.IndexedRows;
+import almanac.format.rows.OpenRows;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
@@ -231,7 +231,7 @@ final class Difference {
     }
 
     private void goneFromRowFile(int number, Consumer<List<Key>> gone) {
-        IndexedRows rows = requireNonNull(view.rows());
+        OpenRows rows = requireNonNull(view.rows()).all();
         long first = rows.firstRow(number);
         long end = rows.firstRow(number + 1);
         RoaringBitmap others = RoaringBitmap.bitmapOfRange(first, end);
@@ -239,18 +239,19 @@ final class Difference {
         others.andNot(kept.selectRange(first, end));
         int[] all = others.toArray();
         for (int from = 0; from < all.length; from += GONE_AT_ONCE) {
-            gone.accept(
-                    standing(number, first, Arrays.copyOfRange(all, from, Math.min(all.length, from + GONE_AT_ONCE))));
+            gone.accept(standing(rows, Arrays.copyOfRange(all, from, Math.min(all.length, from + GONE_AT_ONCE))));
         }
     }
 
-    /** The keys of those of a row file's rows that stand in the previous file. */
-    private List<Key> standing(int file, long first, int[] numbers) {
-        List<Key> keys = new ArrayList<>();
-        previous.places(file)
-                .visit(
-                        Arrays.stream(numbers).map(row -> (int) (row - first)).iterator(),
-                        at -> keys.add(Key.of(view.hash(), at.key())));
+    /** The keys of those rows that stand in the previous file. */
+    private List<Key> standing(OpenRows rows, int[] numbers) {
+        List<Key> keys = rows
+                .keysOf(Arrays.stream(numbers)
+                        .mapToLong(Integer::toUnsignedLong)
+                        .toArray())
+                .stream()
+                .map(key -> Key.of(view.hash(), key))
+                .toList();
         // Only a key that a difference has may have been removed before, or stand in another row.
         Value[] differences = differencesOf(keys);
         RowMatcher matcher = new RowMatcher(view);

@@ -12,7 +12,9 @@ import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
-import almanac.format.rows.IndexedRows;
+import almanac.format.rows.OpenRows;
+import almanac.format.rows.PackedFrame;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
@@ -60,7 +62,8 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
             Permits adding = new Permits(node.scheduler(), 1);
             LocalTables.Local local = arrivals.previous.open(table).local();
             RoaringBitmap repeated = repeats.rows();
-            IndexedRows rows = requireNonNull(local.view().rows());
+            OpenRows rows = requireNonNull(local.view().rows()).all();
+            Packing packing = arrivals.packing(table.schema(), table.hash());
             Tasks.forEach(node.scheduler(), rows.set().files().size(), FILES_AT_ONCE, index -> {
                 if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) {
                     node.workspace()
@@ -68,10 +71,11 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                                     upload.table().tenant(),
                                     rows.set().files().get(index).length(),
                                     () -> {
-                                        List<RowFile.Frames> copied = local.compute(() -> new StandingRows(local.view())
-                                                .ofRowFile(index, row -> repeated.contains((int) row)));
+                                        RowFile.Frames copied =
+                                                local.compute(() -> new StandingRows(local.view(), packing)
+                                                        .ofRowFile(index, row -> repeated.contains((int) row)));
                                         adding.with(() -> {
-                                            copied.forEach(writer::add);
+                                            writer.add(copied);
                                             return true;
                                         });
                                     });
@@ -96,11 +100,14 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
         return node.workspace()
                         .with(
                                 upload.table().tenant(),
-                                first.length(),
-                                () -> arrivals.likeness.looksAlike(
-                                        table,
-                                        node.await(node.files().readOnce(first, ObjectStore.Lane.BULK)),
-                                        RowFile.HEADER_BYTES))
+                                2L * first.length(),
+                                () -> arrivals.likeness.looksAlike(table, firstFrameOf(first)))
                 && arrivals.previous.tryToOpen(table) != null;
+    }
+
+    private PackedFrame firstFrameOf(FileRef file) {
+        byte[] bytes = node.await(node.files().readOnce(file, ObjectStore.Lane.BULK));
+        return node.compute(
+                () -> RowFile.unseal(file, bytes, table.hash()).frames().getFirst());
     }
 }

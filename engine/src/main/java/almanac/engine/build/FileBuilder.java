@@ -22,7 +22,7 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
-import almanac.format.rows.IndexLayout;
+import almanac.format.rows.DuplicateList;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
@@ -106,7 +106,7 @@ public final class FileBuilder {
     public FileLayer indexed(RowSet set, boolean endsWithLineBreak, ObjectWriter objects) {
         FileLayer all = new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
         FileRows.Source source = new FileRows.Source(table, seed, all);
-        int bits = IndexLayout.partitionBits(set);
+        int bits = DuplicateList.sliceBits(set);
         int runBits =
                 Math.min(bits, Slice.bitsToSplit(set.recordBytes(), node.sizes().runFileBytes()));
         RunWriter chosen = new RunWriter(node, () -> objects, hash, runBits);

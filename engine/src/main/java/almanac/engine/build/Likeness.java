@@ -9,7 +9,8 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
-import almanac.format.rows.RowFile;
+import almanac.format.rows.PackedFrame;
+import almanac.format.rows.Packing;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import almanac.format.view.TableView;
@@ -78,7 +79,7 @@ public final class Likeness {
     }
 
     /** Takes each chunk in turn, and returns it compared if that has come to be worth while. */
-    public Matched consider(Matched chunk, Schema schema) {
+    public Matched consider(Matched chunk, Schema schema, Packing packing) {
         if (stage instanceof Over) {
             return chunk;
         }
@@ -88,7 +89,7 @@ public final class Likeness {
             stop();
             return chunk;
         }
-        Matched result = chunk.repeated() != null || chunk.fresh().rows() == 0 ? chunk : compare(chunk, table);
+        Matched result = chunk.repeated() != null || chunk.fresh().rows() == 0 ? chunk : compare(chunk, table, packing);
         freshBytes += result.fresh().recordBytes();
         return result;
     }
@@ -98,11 +99,11 @@ public final class Likeness {
                 && upload.columns().renames(table).isEmpty();
     }
 
-    /** Whether the table's file has most rows of the frame at an offset, as they are. False if that can't be found out cheaply. */
-    boolean looksAlike(Table table, byte[] packed, int offset) {
+    /** Whether the table's file has most rows of a frame, as they are. False if that can't be found out cheaply. */
+    boolean looksAlike(Table table, PackedFrame frame) {
         Map<Key, byte[]> sample = new LinkedHashMap<>();
-        RowFile.readFrames(packed, offset, offset + RowFile.frameBytes(packed, offset, packed.length - offset), at -> {
-            while (sample.size() < SAMPLE_ROWS && at.next()) {
+        frame.sample(SAMPLE_ROWS, at -> {
+            while (at.next()) {
                 sample.put(Key.of(table.hash(), at.key()), at.value());
             }
         });
@@ -123,12 +124,12 @@ public final class Likeness {
         stage = new Over();
     }
 
-    private Matched compare(Matched chunk, Table table) {
+    private Matched compare(Matched chunk, Table table, Packing packing) {
         boolean isFirst = deciding == null;
         if (stage instanceof Sampling && (deciding == null || deciding.isDone()) && freshBytes >= nextSampleBytes) {
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
             deciding = node.scheduler()
-                    .spawn(() -> looksAlike(table, chunk.fresh().frames().getFirst(), 0) && begin(table));
+                    .spawn(() -> looksAlike(table, chunk.fresh().frames().getFirst()) && begin(table));
         }
         // A file that didn't start alike seldom becomes so, and doesn't wait for its later samples.
         if (deciding != null && (isFirst || stage instanceof Opening)) {
@@ -138,7 +139,7 @@ public final class Likeness {
             return chunk;
         }
         List<CompletableFuture<Matched>> pieces = chunk.fresh().frames().stream()
-                .map(frame -> node.scheduler().compute(() -> Matched.again(frame, view)))
+                .map(frame -> node.scheduler().compute(() -> Matched.again(frame, view, packing)))
                 .toList();
         return Matched.joined(pieces.stream().map(node::await).toList());
     }
@@ -152,9 +153,7 @@ public final class Likeness {
                     ? new Comparing(open.local().view())
                     : new Over();
         }
-        if (stage instanceof Comparing) {
-            node.scheduler().spawn(() -> Tasks.attempt("find places", previous::findPlaces));
-        }
+
         return stage instanceof Comparing;
     }
 }

@@ -3,8 +3,12 @@ package almanac.engine.build;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.RowParser;
+import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.Records;
+import almanac.format.rows.PackedFrame;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
+import almanac.format.rows.RowPacker;
 import almanac.format.view.RowMatcher;
 import almanac.format.view.TableView;
 import java.util.List;
@@ -20,22 +24,16 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, RoaringBitmap replaced) {
     /** Compares a frame that was packed before the previous file was at hand. */
-    static Matched again(byte[] frame, TableView previous) {
-        Handler handler = new Handler(previous);
-        RowFile.readFrames(frame, 0, frame.length, records -> handler.accept(records.array(), records.limit(), 0));
+    static Matched again(PackedFrame frame, TableView previous, Packing packing) {
+        Handler handler = new Handler(packing, previous);
+        frame.read(records -> handler.accept(records.array(), records.limit(), 0));
         return handler.finish();
     }
 
     /** Of pieces that were all compared. */
     static Matched joined(List<Matched> pieces) {
-        RowFile.Frames fresh = new RowFile.Frames(
-                pieces.stream()
-                        .flatMap(piece -> piece.fresh().frames().stream())
-                        .toList(),
-                pieces.stream().mapToInt(piece -> piece.fresh().rows()).sum(),
-                pieces.stream().mapToInt(piece -> piece.fresh().recordBytes()).sum());
         return new Matched(
-                fresh,
+                RowFile.Frames.joined(pieces.stream().map(Matched::fresh).toList()),
                 RoaringBitmap.or(pieces.stream()
                         .map(piece -> requireNonNull(piece.repeated()))
                         .iterator()),
@@ -44,7 +42,8 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
 
     /** Packs a chunk's rows, after comparing them if it is given a view of the previous file. */
     public static final class Handler implements RowParser.Handler<Matched>, RowMatcher.Matches {
-        private final RowFile.Packer packer = new RowFile.Packer();
+        private final RowPacker packer;
+        private final ChunkBuffer compared = new ChunkBuffer();
         private final @Nullable RowMatcher matcher;
         private final RoaringBitmap repeated = new RoaringBitmap();
 
@@ -52,25 +51,28 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
         private final IntStream.Builder loose = IntStream.builder();
 
         private final IntStream.Builder replaced = IntStream.builder();
-        private long first;
-        private long end;
 
-        public Handler(@Nullable TableView previous) {
+        public Handler(Packing packing, @Nullable TableView previous) {
+            packer = packing.packer();
             matcher = previous == null ? null : new RowMatcher(previous);
         }
 
         @Override
         public void accept(byte[] records, int length, int rows) {
             if (matcher == null) {
-                packer.addFrame(records, length, rows);
+                packer.addAll(new Records(records, 0, length));
             } else {
-                matcher.match(new Records(records, 0, length), this, packer);
+                compared.clear();
+                compared.addAll(new Records(records, 0, length));
+                matcher.match(compared.chunk(), this, packer);
             }
         }
 
         @Override
         public Matched finish() {
-            endRun();
+            if (matcher != null) {
+                matcher.finish(this);
+            }
             repeated.or(RoaringBitmap.bitmapOfUnordered(loose.build().toArray()));
             return new Matched(
                     packer.take(),
@@ -89,18 +91,10 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
         }
 
         @Override
-        public void add(long row) {
-            if (row != end) {
-                endRun();
-                first = row;
-            }
-            end = row + 1;
-        }
-
-        private void endRun() {
+        public void add(long first, long end) {
             if (end - first == 1) {
                 loose.add((int) first);
-            } else if (end > first) {
+            } else {
                 repeated.add(first, end);
             }
         }

@@ -25,7 +25,8 @@ import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.Values;
-import almanac.format.rows.RowFile;
+import almanac.format.rows.Packing;
+import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSet;
 import almanac.format.rule.Notes;
 import almanac.format.snapshot.Base;
@@ -94,16 +95,15 @@ public final class MergeBuilder {
 
     /** All the rows of a file that is stored whole after all. */
     public RowSet allRows(FileLayer file, RowFileWriter writer) {
+        Packing packing = new Packing(table.hash());
         try (writer;
                 TableScan scan =
                         new TableScan(node, workshop.local(), schema, table.hash(), file.layers(), file.rowSet())) {
             scan.forEach(
                     1 << AT_ONCE_BITS,
                     rows -> {
-                        RowFile.Packer packer = new RowFile.Packer();
-                        while (rows.next()) {
-                            packer.add(rows.array(), rows.start(), rows.end());
-                        }
+                        RowPacker packer = packing.packer();
+                        packer.addAll(rows);
                         return packer.take();
                     },
                     writer::add);

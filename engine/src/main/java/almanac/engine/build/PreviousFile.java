@@ -1,36 +1,19 @@
 package almanac.engine.build;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.TableName;
 import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
-import almanac.format.rows.IndexedRows;
-import almanac.format.rows.RowGroups;
-import almanac.format.rows.RowPlaces;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
-    /**
-     * @param file as it was laid out when it was opened. Its differences may have been merged since
-     * @param places of each row file, as far as they have been found
-     */
-    record Open(LocalTables.Local local, FileLayer file, Map<Integer, RowPlaces> places) {
-        /** Any thread. */
-        RowPlaces places(int number) {
-            return places.getOrDefault(
-                    number,
-                    RowPlaces.unknown(requireNonNull(local.view().rows()).file(number)));
-        }
-    }
+    /** @param file as it was laid out when it was opened. Its differences may have been merged since */
+    record Open(LocalTables.Local local, FileLayer file) {}
 
     private final Damage damage;
     private final PreviousFiles files;
@@ -69,28 +52,13 @@ public final class PreviousFile implements AutoCloseable {
             if (open != null || isClosed) {
                 opened.close();
             } else {
-                open = new Open(opened, table.base().file(), new ConcurrentHashMap<>());
+                open = new Open(opened, table.base().file());
             }
         }
         if (open == null) {
             throw Upload.overtaken();
         }
         return open;
-    }
-
-    /** Walks the row files while the upload arrives. Otherwise finding the keys that it lacks would, after its last byte. */
-    void findPlaces() {
-        Open walked = open;
-        IndexedRows rows = walked == null ? null : walked.local().view().rows();
-        for (int number = 0;
-                walked != null
-                        && rows != null
-                        && open != null
-                        && number < rows.set().files().size();
-                number++) {
-            RowGroups file = rows.file(number);
-            walked.places().put(number, walked.local().compute(() -> RowPlaces.of(file)));
-        }
     }
 
     /** Has the next use fetch the file again, and returns what to tell the upload that met the damage. */

@@ -1,14 +1,18 @@
 package almanac.engine.build;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.ErrorCode;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Received;
+import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.keyed.FileRef;
-import almanac.format.rows.RowSet;
+import almanac.format.rows.OpenRows;
+import almanac.format.snapshot.Table;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -18,28 +22,32 @@ import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** The numbers of the previous file's rows that an upload repeats, and of those that it replaces. One thread at a time, or any that only read. */
 public final class Repeats {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 1 numbers the previous rows in the order in which they came, and not as they are stored. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final int READS_AT_ONCE = 16;
 
     private final RoaringBitmap rows = new RoaringBitmap();
     private final RoaringBitmap replaced = new RoaringBitmap();
     private boolean isAllCompared = true;
 
-    /** Those of all the parts, which must have been compared with that row set. */
-    public static Repeats of(Node node, List<Received> parts, RowSet previous) {
+    /** Those of all the parts, which must have been compared with the table's row set. */
+    public static Repeats of(Node node, List<Received> parts, Table table, PreviousFile previous) {
         List<FileRef> files =
                 parts.stream().map(Received::repeated).filter(Objects::nonNull).toList();
         Repeats all = new Repeats();
         all.isAllCompared = files.size() == parts.size();
         Tasks.forEach(node.scheduler(), files.size(), READS_AT_ONCE, index -> {
             byte[] file = node.await(node.files().readOnce(files.get(index), ObjectStore.Lane.BULK));
-            Decoder in = new Decoder(file).expectFormat(FORMAT_VERSION, "a list of repeated rows");
-            if (in.number() != previous.id()) {
+            Decoder in = new Decoder(file).expectFormat(file[0] == 1 ? 1 : FORMAT_VERSION, "a list of repeated rows");
+            if (in.number() != table.base().file().rowSet().id()) {
                 throw ErrorCode.UPLOAD_CLOSED.because(
                         "The table's files were rewritten while the upload was open. Start a new one.");
             }
-            all.rows.or(decode(in.bytes()));
-            all.replaced.or(decode(in.bytes()));
+            for (RoaringBitmap numbers : List.of(all.rows, all.replaced)) {
+                RoaringBitmap listed = decode(in.bytes());
+                numbers.or(file[0] == 1 ? asStored(listed, previous.open(table).local()) : listed);
+            }
             all.isAllCompared &= in.flag();
         });
         return all;
@@ -75,6 +83,19 @@ public final class Repeats {
                 .bytes(encode(rows))
                 .bytes(encode(replaced))
                 .flag(isAllCompared));
+    }
+
+    private static RoaringBitmap asStored(RoaringBitmap asSent, LocalTables.Local previous) {
+        OpenRows rows = requireNonNull(previous.view().rows()).all();
+        return previous.compute(() -> {
+            RoaringBitmap stored = new RoaringBitmap();
+            for (int file = 0; file < rows.set().files().size(); file++) {
+                if (asSent.intersects(rows.firstRow(file), rows.firstRow(file + 1))) {
+                    rows.renumber(file, row -> asSent.contains((int) row), row -> stored.add((int) row));
+                }
+            }
+            return stored;
+        });
     }
 
     private static byte[] encode(RoaringBitmap numbers) {

@@ -5,10 +5,10 @@ import almanac.engine.core.Settings;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.task.Tasks;
+import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowFile;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * Joins the row files of small parts into full ones, without unpacking them. A file costs each copy a fetch, a file of its
  * own and a mapping, however few its rows. Tasks only.
  */
-public record RowFileJoiner(Node node, Supplier<RowFileWriter> writers) {
+public record RowFileJoiner(Node node, KeyHash hash, Supplier<RowFileWriter> writers) {
     private static final int SMALL_SHARE = 16;
     private static final int JOINS_AT_ONCE = 4;
     private static final int READS_AT_ONCE = 8;
@@ -60,8 +60,7 @@ public record RowFileJoiner(Node node, Supplier<RowFileWriter> writers) {
         Tasks.forEach(node.scheduler(), frames.length, READS_AT_ONCE, index -> {
             FileRef file = group.get(index);
             byte[] bytes = node.await(node.files().readOnce(file, Lane.BULK));
-            byte[] packed = Arrays.copyOfRange(bytes, RowFile.HEADER_BYTES, RowFile.framesEnd(file));
-            frames[index] = new RowFile.Frames(List.of(packed), file.rows(), file.recordBytes());
+            frames[index] = node.compute(() -> RowFile.unseal(file, bytes, hash));
         });
         try (RowFileWriter writer = writers.get()) {
             List.of(frames).forEach(writer::add);

@@ -13,8 +13,6 @@ import java.util.stream.Stream;
 
 /** Gathers frames into row files, and saves each as soon as it is full. Tasks only. */
 public final class RowFileWriter implements AutoCloseable {
-    /** Keeps a copy's arrays for hashing a file small, however short the rows. */
-    private static final int MAX_FILE_ROWS = 1 << 20;
 
     /** Enough to keep three store nodes and their disks busy. More would only queue ahead of other uploads. */
     private static final int SAVES_AT_ONCE = 6;
@@ -55,16 +53,11 @@ public final class RowFileWriter implements AutoCloseable {
         heldBackBytes = heldBackBytes == 0 ? 0 : bytes;
     }
 
-    /** Waits while the store is behind. Frames stay together, unless they could overfill a file that is nearly full. */
+    /** Waits while the store is behind.  */
     public void add(RowFile.Frames frames) {
-        List<RowFile.Frames> pieces = frames.recordBytes() <= RowFile.MAX_RECORD_BYTES - fileBytes
-                ? List.of(frames)
-                : scheduler.await(scheduler.compute(() -> RowFile.apart(frames)));
-        for (RowFile.Frames piece : pieces) {
-            if (piece.rows() > 0) {
-                gathered.add(piece);
-                count(piece, 1);
-            }
+        for (RowFile.Frames frame : frames.apart()) {
+            gathered.add(frame);
+            count(frame, 1);
         }
         saveWhatIsDue();
     }
@@ -75,7 +68,7 @@ public final class RowFileWriter implements AutoCloseable {
         boolean crowded = recordBytes > fileBytes / LEAST_FILE_SHARE && outbox.staysCrowded();
         if (crowded || recordBytes > heldBackBytes) {
             heldBackBytes = 0;
-            while (recordBytes >= fileBytes || rows >= MAX_FILE_ROWS || (crowded && rows > 0)) {
+            while (recordBytes >= fileBytes || (crowded && rows > 0)) {
                 save();
             }
         }
@@ -129,8 +122,8 @@ public final class RowFileWriter implements AutoCloseable {
     private List<RowFile.Frames> takeFile() {
         List<RowFile.Frames> content = new ArrayList<>();
         long fewestBytes = recordBytes - fileBytes;
-        long fewestRows = rows - MAX_FILE_ROWS;
-        while (rows > 0 && recordBytes > fewestBytes && rows > fewestRows) {
+
+        while (rows > 0 && recordBytes > fewestBytes) {
             content.add(gathered.removeFirst());
             count(content.getLast(), -1);
         }

@@ -178,7 +178,7 @@ public final class Census {
                     2,
                     file -> scheduler.computed(() -> {
                         Encoder shown = new Encoder();
-                        rows.file(file).forEachBatch(records -> {
+                        rows.all().forEachBatch(file, records -> {
                             shown.clear();
                             Overlay.addShown(layers, view.hash(), records, shown);
                             digest.add(Records.of(shown));

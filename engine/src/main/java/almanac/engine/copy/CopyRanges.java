@@ -91,7 +91,7 @@ public final class CopyRanges {
         }
         for (int file = 0; rows != null && file < rows.set().files().size(); file++) {
             int number = file;
-            reads.add(() -> rows.file(number).forEachBatch(filter::add));
+            reads.add(() -> rows.all().forEachBatch(number, filter::add));
         }
         // A keyed file is copied whole.
         Tasks.forEach(

@@ -8,7 +8,7 @@ import almanac.engine.history.RowCursor.Tally;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Portions;
-import almanac.engine.storage.RowFileWindow;
+import almanac.engine.storage.RowFileWindows;
 import almanac.engine.storage.Snapshots;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
@@ -17,8 +17,8 @@ import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.RecordBatch;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.StoredRows;
 import almanac.format.keyed.Value;
-import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a page of a table's rows from the store: first what shows of its row files, in their order, then its keyed files. */
 final class RowPages {
 
-    /** In a row file, a place is a frame's offset above a row's number in it. */
+    /** In a row file, a place is that of a window above a row's number in it. */
     private static final int ROW_BITS = 24;
 
     private static final int SKIPPED_AT_ONCE = 1000;
@@ -56,6 +56,7 @@ final class RowPages {
     private final List<Map<String, String>> rows = new ArrayList<>();
     private final long nameBytes;
     private final Portions portions;
+    private @Nullable RowFileWindows windows;
     private long bytes;
     private Tally passed = Tally.NONE;
     private Tally toSkip = Tally.NONE;
@@ -102,7 +103,7 @@ final class RowPages {
             if (isFull()) {
                 return pageUpTo(stage, place);
             }
-            place = addFrame(rowFiles.get(stage), place);
+            place = addWindow(rowFiles.get(stage), place);
             if (isAstray()) {
                 return null;
             }
@@ -178,14 +179,17 @@ final class RowPages {
     }
 
     /** Returns the place of the next row, or 0 at the file's end. */
-    private long addFrame(FileRef file, long place) {
-        long offset = Math.max(RowFile.HEADER_BYTES, place >>> ROW_BITS);
-        if (offset >= RowFile.framesEnd(file)) {
+    private long addWindow(FileRef file, long place) {
+        long start = place >>> ROW_BITS;
+        if (windows == null || !windows.file().equals(file)) {
+            windows = RowFileWindows.open(node.scheduler(), node.files(), file, Lane.PROMPT);
+        }
+        if (start >= windows.stored().endPlace()) {
             throw Page.badCursor();
         }
-        RowFileWindow frame = RowFileWindow.read(node.scheduler(), node.files(), file, (int) offset, 0, Lane.PROMPT);
+        StoredRows.Window window = windows.at((int) start, 0);
         Encoder records = new Encoder();
-        frame.forEachFrame(file, at -> records.raw(at.array(), 0, at.limit()));
+        window.rows().forEach(at -> records.raw(at.array(), 0, at.limit()));
         RecordBatch batch = RecordBatch.of(Records.of(records), table.hash());
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {
@@ -212,7 +216,7 @@ final class RowPages {
                 }
             }
         }
-        return row < batch.count() ? offset << ROW_BITS | row : (long) frame.nextOffset() << ROW_BITS;
+        return row < batch.count() ? start << ROW_BITS | row : (long) window.nextPlace() << ROW_BITS;
     }
 
     private boolean isFull() {

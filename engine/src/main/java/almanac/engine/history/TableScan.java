@@ -3,7 +3,7 @@ package almanac.engine.history;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.LocalTables;
-import almanac.engine.storage.RowFileWindow;
+import almanac.engine.storage.RowFileWindows;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
@@ -14,7 +14,7 @@ import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
-import almanac.format.rows.RowFile;
+import almanac.format.keyed.StoredRows;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
@@ -39,7 +39,8 @@ public final class TableScan implements AutoCloseable {
     private final Deque<FileRef> rowFiles;
     private final Iterator<Slice> slices;
     private final LocalTables.@Nullable Local over;
-    private int offset = RowFile.HEADER_BYTES;
+    private @Nullable RowFileWindows windows;
+    private int place;
 
     public TableScan(Node node, LocalTables local, Schema schema, KeyHash hash, List<Layer> layers, RowSet rows) {
         this.node = node;
@@ -75,24 +76,25 @@ public final class TableScan implements AutoCloseable {
                 return node.compute(() -> work.apply(cursor.rows()));
             });
         }
-        FileRef file = rowFiles.element();
-        RowFileWindow window = RowFileWindow.read(
-                node.scheduler(), node.files(), file, offset, node.sizes().sliceBytes(), Lane.BULK);
-        offset = window.nextOffset();
-        if (offset == 0) {
+        if (windows == null) {
+            windows = RowFileWindows.open(node.scheduler(), node.files(), rowFiles.element(), Lane.BULK);
+        }
+        StoredRows.Window window = windows.at(place, node.sizes().sliceBytes());
+        place = window.nextPlace();
+        if (place == 0) {
             rowFiles.remove();
-            offset = RowFile.HEADER_BYTES;
+            windows = null;
         }
         LocalTables.Local local = over;
         List<OpenLayer> open = local.view().layers();
-        return node.scheduler().spawn(() -> local.compute(() -> work.apply(shown(file, window, open))));
+        return node.scheduler().spawn(() -> local.compute(() -> work.apply(shown(window, open))));
     }
 
-    private Records shown(FileRef file, RowFileWindow window, List<OpenLayer> open) {
+    private Records shown(StoredRows.Window window, List<OpenLayer> open) {
         Encoder shown = new Encoder(node.sizes().sliceBytes() * 9 / 8);
         // Damage in this node's own files is thrown outside the window, which would blame the store.
         List<CorruptFileException> damage = new ArrayList<>();
-        window.forEachFrame(file, records -> {
+        window.rows().forEach(records -> {
             try {
                 Overlay.addShown(open, hash, records, shown);
             } catch (CorruptFileException e) {

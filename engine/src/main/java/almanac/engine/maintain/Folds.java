@@ -21,6 +21,7 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
@@ -51,7 +52,7 @@ public final class Folds {
     private static final long WATCH_MILLIS = 250;
 
     /** Some of a file's rows, and about how many bytes they have once packed. */
-    private record Piece(long bytes, Function<StandingRows, List<RowFile.Frames>> read) {}
+    private record Piece(long bytes, Function<StandingRows, RowFile.Frames> read) {}
 
     private final Node node;
     private final Writes writes;
@@ -88,6 +89,7 @@ public final class Folds {
             objects.freeingRoom();
         }
         Staging staging = new Staging(node, name, claim.guard());
+        Packing packing = new Packing(table.hash());
         RowSet rows;
         try (LocalTables.Local local =
                         workshop.local().open(table.schema(), table.hash(), source.layers(), source.rowSet());
@@ -111,10 +113,10 @@ public final class Folds {
                                 bytes,
                                 () -> pieces.stream()
                                         .map(piece -> node.scheduler()
-                                                .spawn(() -> local.compute(
-                                                        () -> piece.read().apply(new StandingRows(local.view())))))
+                                                .spawn(() -> local.compute(() ->
+                                                        piece.read().apply(new StandingRows(local.view(), packing)))))
                                         .toList()
-                                        .forEach(frames -> node.await(frames).forEach(writer::add)));
+                                        .forEach(frames -> writer.add(node.await(frames))));
             }
             rows = new RowSet(writer.finish());
         }

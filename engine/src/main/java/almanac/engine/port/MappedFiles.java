@@ -3,9 +3,9 @@ package almanac.engine.port;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.format.bytes.Output;
+import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
-import almanac.format.rows.RowGroups;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +29,8 @@ public interface MappedFiles {
      */
     CompletableFuture<KeyedFile> open(FileRef file, Route route);
 
-    /** As {@link #open}, for a row file, which is kept unpacked. The visitor sees its rows if it is unpacked now. */
-    CompletableFuture<RowGroups> openRows(FileRef file, Route route, RowGroups.RowVisitor visitor);
+    /** As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. */
+    CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route);
 
     /**
      * Writes a file that this node works out for itself, on another thread, and maps it. Its name is like an object's, and

@@ -64,7 +64,7 @@ public interface RowParser {
 
     /** Works on one chunk's rows, on the thread that parses them, while they are in its cache. */
     interface Handler<T> {
-        /** Takes at least one record, and about a {@link RowFile#FRAME_BYTES frame} at most. It must not keep the array. */
+        /** Takes at least one record, and about 128 KiB at most. It must not keep the array. */
         void accept(byte[] records, int length, int rows);
 
         T finish();

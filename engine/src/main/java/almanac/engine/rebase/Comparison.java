@@ -128,7 +128,7 @@ public final class Comparison {
         for (TableView side : List.of(after, before)) {
             IndexedRows rows = side.rows();
             if (rows != null && number < rows.set().files().size()) {
-                rows.file(number).forEachBatch(records -> {
+                rows.all().forEachBatch(number, records -> {
                     RecordBatch batch = RecordBatch.of(records, side.hash());
                     boolean[] isKeyed = Overlay.areIn(keyed, batch);
                     tally.compare(

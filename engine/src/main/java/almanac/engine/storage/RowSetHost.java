@@ -12,7 +12,8 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
-import almanac.format.rows.IndexLayout;
+import almanac.format.keyed.Slice;
+import almanac.format.rows.DuplicateList;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
 import almanac.format.view.TableView;
@@ -132,11 +133,11 @@ public final class RowSetHost {
 
     private static Duplicates duplicates(IndexedRows rows, int first) {
         List<byte[]> partitions = new ArrayList<>();
-        int count = 1 << IndexLayout.partitionBits(rows.set());
+        int bits = DuplicateList.sliceBits(rows.set());
         for (int bytes = 0;
-                first + partitions.size() < count && bytes < REPLY_BYTES;
+                first + partitions.size() < 1 << bits && bytes < REPLY_BYTES;
                 bytes += partitions.getLast().length) {
-            partitions.add(rows.duplicates(first + partitions.size()));
+            partitions.add(rows.duplicates(new Slice(bits, first + partitions.size())));
         }
         return new Duplicates(partitions);
     }

@@ -66,7 +66,7 @@ final class NextFile {
                 replaced(
                         schema,
                         fresh,
-                        Repeats.of(node, parts, checkedTable.get().base().file().rowSet()),
+                        Repeats.of(node, parts, checkedTable.get(), arrivals.previous),
                         endsWithLineBreak);
             case UploadPlan.Merge _ -> merged(upload.columns().stored(schema), fresh, endsWithLineBreak);
             case UploadPlan.AsEdits _ -> Replacement.of(schema, List.of(), whole(fresh, endsWithLineBreak));

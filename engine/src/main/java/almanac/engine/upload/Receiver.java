@@ -26,6 +26,7 @@ import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
+import almanac.format.rows.Packing;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,14 +83,16 @@ final class Receiver {
             partRecords.requireRoom(upload.table().tenant());
         }
         long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
-        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(likeness.viewFor(schema)));
+        Packing packing = arrivals.packing(schema, node.table(upload.table()).hash());
+        RowParser.Reading<Matched> reading =
+                intake.read(schema, () -> new Matched.Handler(packing, likeness.viewFor(schema)));
         Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
         try (RowFileWriter files = writer()) {
             for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
                 RowParser.Chunk<Matched> chunk = next.get();
-                Matched matched = likeness.consider(chunk.value(), schema);
+                Matched matched = likeness.consider(chunk.value(), schema, packing);
                 headStart.carryOn(likeness.isComparing());
                 repeats.add(matched);
                 lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);

@@ -22,7 +22,9 @@ import almanac.format.cells.Cells;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
+import almanac.format.rows.RowPacker;
 import almanac.format.snapshot.Table;
 import java.util.Arrays;
 import java.util.List;
@@ -103,12 +105,13 @@ final class SavedParts {
         int[] places = to.columns().stream()
                 .mapToInt(column -> Schema.indexOf(from.columns(), column))
                 .toArray();
+        Packing packing = new Packing(workflow.checkedTable().hash());
         try (RowFileWriter files = workflow.writer()) {
             for (FileRef file : part.files()) {
                 node.workspace().run(Workspace.ROW_FILES, 2L * file.length(), () -> {
                     byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
                     files.add(node.compute(() -> {
-                        RowFile.Packer packer = new RowFile.Packer();
+                        RowPacker packer = packing.packer();
                         RowFile.read(file, packed, at -> {
                             while (at.next()) {
                                 List<String> row = from.row(new String(at.key(), UTF_8), Cells.decode(at.value()));

@@ -15,6 +15,7 @@ import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -65,7 +66,8 @@ final class SmallFiles {
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.columns().schemaFor(table, header);
-        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(null));
+        Packing packing = new Packing(table.hash());
+        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(packing, null));
         List<RowFile.Frames> frames = new ArrayList<>();
         // A few bytes of Parquet or JSON Lines can hold any amount of rows.
         long leftBytes = Math.min(roomBytes, node.sizes().keyedBytes());

@@ -145,7 +145,10 @@ final class UploadWorkflow {
         known = new LastFiles(node).describe(upload, parts);
         List<FileRef> arrived =
                 parts.stream().flatMap(part -> part.files().stream()).toList();
-        RowSet fresh = new RowSet(upload.resumable() ? new RowFileJoiner(node, this::writer).join(arrived) : arrived);
+        RowSet fresh = new RowSet(
+                upload.resumable()
+                        ? new RowFileJoiner(node, checkedTable().hash(), this::writer).join(arrived)
+                        : arrived);
         files = Math.max(1, fresh.files().size());
         try {
             Replacement built = next.of(schema, parts, fresh);

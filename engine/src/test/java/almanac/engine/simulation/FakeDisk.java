@@ -13,7 +13,7 @@ import almanac.format.bytes.Output;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
-import almanac.format.rows.RowGroups;
+import almanac.format.rows.RowFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -85,12 +85,12 @@ final class FakeDisk implements MappedFiles {
     }
 
     @Override
-    public CompletableFuture<RowGroups> openRows(FileRef file, Route route, RowGroups.RowVisitor visitor) {
+    public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
         return load(nameOf(file), () -> {
-                    byte[] packed = download(file);
-                    return written(output -> RowGroups.write(file, packed, visitor, output));
-                })
-                .thenApply(bytes -> new RowGroups(file, bytes));
+            byte[] stored = download(file);
+            file.verify(MemorySegment.ofArray(stored));
+            return RowFile.needsUpgrade(file) ? RowFile.upgrade(file, stored, hash) : stored;
+        });
     }
 
     @Override

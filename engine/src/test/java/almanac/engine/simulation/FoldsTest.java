@@ -88,13 +88,16 @@ class FoldsTest {
     void changedRowsKeepTheirPlaces() {
         Scene.nightly(scene -> {
             scene.replace("", file(ROWS, VALUE));
+            List<String> before = scene.outside.await(scene.export(null, 0)).rows.stream()
+                    .map(row -> row.get("id"))
+                    .toList();
             change(scene, ROWS, 0);
             change(scene, ROWS, 1);
             awaitFold(scene);
 
             assertThat(scene.outside.await(scene.export(null, 0)).rows.stream().map(row -> row.get("id")))
-                    .containsExactlyElementsOf(
-                            IntStream.range(0, ROWS).mapToObj(row -> "k" + row).toList());
+                    .hasSize(ROWS)
+                    .containsExactlyElementsOf(before);
         });
     }
 

@@ -1,5 +1,6 @@
 package almanac.format.codec;
 
+import almanac.format.bytes.Encoder;
 import java.util.Arrays;
 
 /**
@@ -10,7 +11,7 @@ import java.util.Arrays;
  * @param bounds the start and the end of each field, row by row
  */
 public record Chunk(byte[] text, int[] bounds, int fields, int rows) {
-    public static final int SLACK_BYTES = 80;
+    public static final int SLACK_BYTES = Pattern.MAX_CELL_BYTES + Long.BYTES;
 
     public int start(int row, int field) {
         return bounds[2 * (row * fields + field)];
@@ -18,6 +19,16 @@ public record Chunk(byte[] text, int[] bounds, int fields, int rows) {
 
     public int end(int row, int field) {
         return bounds[2 * (row * fields + field) + 1];
+    }
+
+    /** In their stored form. */
+    public byte[] cells(int row) {
+        Encoder out = new Encoder();
+        for (int field = 1; field < fields; field++) {
+            int length = end(row, field) - start(row, field);
+            out.number(length).raw(text, start(row, field), length);
+        }
+        return out.toBytes();
     }
 
     public byte[] field(int row, int field) {

@@ -13,7 +13,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. So are a keyed
- * file's rows and salt, and a row file's rows and the length of its records. They are 0 for any other.
+ * file's rows and salt, and a row file's rows, the length of its records and, as its salt, the checksum of its catalog.
+ * They are 0 for any other.
  */
 public record FileRef(Address address, int length, int checksum, int rows, int salt, int recordBytes) {
     private static final int ROW_FILE_TAG = 5;

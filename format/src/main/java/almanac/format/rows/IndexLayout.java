@@ -1,156 +1,150 @@
 package almanac.format.rows;
 
-import almanac.format.keyed.Duplicate;
-import almanac.format.keyed.FileLayout;
+import almanac.format.bytes.Words;
+import almanac.format.cells.KeyHash;
+import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.List;
 
 /**
- * Where things are in the index of a {@link RowSet}. It all follows from the row files, so every node makes the same.
+ * Where things are in the index of some rows. It all follows from their catalogs, so every node makes the same bytes, and an
+ * index needs no header. The top bits of a key's hash choose its partition, and each partition is a file.
  *
  * <pre>
- * file        the lines of its partitions; then for each partition its duplicates
- * line        64 bytes: a tag for each slot (a byte of the hash; 0 is empty), a position for each, a check (int).
- *             A full line goes on in the next of its partition
- * position    a group's offset among all the unpacked files, in units of 4 bytes
- * duplicates  length, CRC-32C (ints), then a record for each key that has several rows: see {@link Duplicate}
+ * file   its lines, and then its {@link DuplicateList}
+ * line   64 bytes: a tag for each slot (a byte of the hash; 0 is empty), an entry for each, a check (int).
+ *        A full line goes on in the next, and the last in the first
+ * entry  the position of a key's first row, and above it as many more bits of the hash as there is room for
  * </pre>
  */
 public final class IndexLayout {
     static final int LINE_BYTES = 64;
     static final int CHECKED_BYTES = LINE_BYTES - Integer.BYTES;
+
+    private static final int MAX_SLOTS = 16;
+    private static final int USUAL_SLOTS = 12;
     private static final double LOAD = 0.86;
-    private static final int MAX_FILE_BITS = 5;
 
-    /** A partition's lines are made in a core's own cache. */
-    private static final long PARTITION_ROWS = 128 << 10;
+    /** With the tag, they keep the reads for an absent key near one in a hundred. */
+    private static final int LEAST_MORE_BITS = 3;
 
-    /** Bounds the duplicates of a partition. */
-    private static final long PARTITION_RECORD_BYTES = 8 << 20;
+    /** A partition is one thread's work. It has at most so much, until each stripe is a partition. */
+    private static final long PARTITION_ROWS = 256 << 10;
 
-    private static final int COARSE_ENTRIES = 4096;
-    private static final Hasher64 LINE_HASH = Hashing.komihash5_0();
+    private static final long PARTITION_RECORD_BYTES = 32 << 20;
 
     final int partitionBits;
-    final int fileBits;
-    final int lines;
     final int slots;
-    final int positionBytes;
-    final RowGroups[] groups;
 
-    /** The position of each file's first group, and then the end. */
-    final long[] starts;
+    /** Of each partition. */
+    final int lines;
 
-    private final int salt;
+    private final long salt;
+    private final int positionBits;
+    private final int entryBits;
 
-    /** For each stretch of positions, the file in which it starts. */
-    private final int[] coarse = new int[COARSE_ENTRIES];
-
-    private final int coarseShift;
-
-    public IndexLayout(RowSet set, List<RowGroups> unpacked) {
-        this(set, unpacked, Integer.BYTES);
+    public IndexLayout(OpenRows rows) {
+        this(rows, 0);
     }
 
-    IndexLayout(RowSet set, List<RowGroups> unpacked, int leastPositionBytes) {
-        groups = unpacked.toArray(new RowGroups[0]);
-        salt = (int) set.id();
-        starts = new long[groups.length + 1];
-        for (int file = 0; file < groups.length; file++) {
-            starts[file + 1] = starts[file] + (groups[file].bytes().byteSize() >> RowGroups.ALIGNMENT_BITS);
+    IndexLayout(OpenRows rows, int leastPositionBits) {
+        long salts = rows.set().id();
+        for (int frame = 0; frame < rows.frames(); frame++) {
+            salts = (salts + rows.frame(frame).frame().salt()) * 0xbf58476d1ce4e5b9L;
         }
-        long end = starts[groups.length];
-        positionBytes = Math.max(leastPositionBytes, end >>> Integer.SIZE == 0 ? Integer.BYTES : Integer.BYTES + 1);
-        slots = CHECKED_BYTES / (1 + positionBytes);
-        partitionBits = partitionBits(set);
-        fileBits = Math.min(partitionBits, MAX_FILE_BITS);
-        double rows = (double) set.rows() / (1 << partitionBits);
+        salt = salts;
+        partitionBits = Math.min(
+                Stripes.BITS,
+                Math.max(
+                        Slice.bitsToSplit(rows.set().rows(), PARTITION_ROWS),
+                        Slice.bitsToSplit(rows.set().recordBytes(), PARTITION_RECORD_BYTES)));
+        positionBits = Math.max(leastPositionBits, Words.width(rows.positions()));
+        slots = Math.min(MAX_SLOTS, CHECKED_BYTES * Byte.SIZE / (Byte.SIZE + LEAST_MORE_BITS + positionBits));
+        entryBits = CHECKED_BYTES * Byte.SIZE / slots - Byte.SIZE;
+        double keys = (double) rows.set().rows() / partitions();
         // However few the rows, chance never fills a partition.
-        lines = (int) Math.ceil(Math.max(rows / LOAD, rows + 12 * Math.sqrt(rows) + 32) / slots);
-        coarseShift = Slice.bitsToSplit(end + 1, COARSE_ENTRIES);
-        for (int entry = 0, file = 0; entry < COARSE_ENTRIES; entry++) {
-            while (file + 1 < groups.length && starts[file + 1] <= (long) entry << coarseShift) {
-                file++;
-            }
-            coarse[entry] = file;
-        }
+        lines = (int) Math.ceil(Math.max(keys / LOAD, keys + 12 * Math.sqrt(keys) + 32) / slots);
     }
 
-    public static int partitionBits(RowSet set) {
-        int bits = Math.max(
-                Slice.bitsToSplit(set.rows(), PARTITION_ROWS),
-                Slice.bitsToSplit(set.recordBytes(), PARTITION_RECORD_BYTES));
-        return Math.min(bits, RowHashes.BUCKET_BITS);
+    static long expectedBytes(long rows) {
+        return (long) (rows * LINE_BYTES / LOAD / USUAL_SLOTS);
     }
 
-    public static long expectedBytes(long rows) {
-        return (long) (rows * LINE_BYTES / LOAD / 12);
+    /** Differs between any two indexes whose bytes do. */
+    public long id() {
+        return salt;
     }
 
-    public static int files(RowSet set) {
-        return 1 << Math.min(partitionBits(set), MAX_FILE_BITS);
+    public int partitions() {
+        return 1 << partitionBits;
     }
 
-    /** The lines of each file. */
-    public long fileBytes() {
-        return (long) LINE_BYTES * lines << (partitionBits - fileBits);
+    /** Of a partition in which no key is repeated. */
+    public int fileBytes() {
+        return linesBytes() + DuplicateList.ENTRY_BYTES;
     }
 
-    /** Within its partition. */
+    int linesBytes() {
+        return lines * LINE_BYTES;
+    }
+
+    long salt(int partition) {
+        return salt + ((long) partition << Integer.SIZE);
+    }
+
+    int partition(long hash) {
+        return KeyHash.partition(hash, partitionBits);
+    }
+
     int line(long hash) {
-        return (int) ((hash << partitionBits >>> 36) * lines >>> 28);
+        return (int) ((hash << partitionBits >>> 32) * lines >>> 32);
     }
 
-    /** From the lowest bits that {@link RowHashes} keep, which choose nothing else. */
-    static int tag(long hash) {
-        return Math.max(1, (int) (hash >>> (RowHashes.POSITION_BITS - RowHashes.BUCKET_BITS)) & 0xff);
+    int after(int line) {
+        return line + 1 == lines ? 0 : line + 1;
     }
 
-    /** Within the partition's file. */
-    long lineOffset(int partition, int line) {
-        return ((long) (partition & (1 << (partitionBits - fileBits)) - 1) * lines + line) * LINE_BYTES;
+    /** A bit for each slot of the line at an offset that has the hash's tag. */
+    int matches(byte[] bytes, int line, long hash) {
+        long tags = tag(hash) * Words.ONES;
+        int same = zeros(Words.get(bytes, line) ^ tags) | zeros(Words.get(bytes, line + Long.BYTES) ^ tags) << 8;
+        return same & ~(-1 << slots);
     }
 
-    int fileOfPartition(int partition) {
-        return partition >>> (partitionBits - fileBits);
+    boolean isFull(byte[] bytes, int line) {
+        return bytes[line + slots - 1] != 0;
     }
 
-    /** A bit for each slot of a line whose tag is that. */
-    int matches(long firstTags, long moreTags, int tag) {
-        return (equalBytes(firstTags, tag) | equalBytes(moreTags, tag) << Long.BYTES) & (1 << slots) - 1;
+    /** The position in a slot, or -1 if its entry is of another hash. */
+    long positionIn(byte[] bytes, int line, int slot, long hash) {
+        long entry = Words.bitsFrom(bytes, line + slots, slot * entryBits);
+        long position = (entry ^ moreBits(hash)) & ~(-1L << entryBits);
+        return position >>> positionBits == 0 ? position : -1;
     }
 
-    /** Where in a line a slot's position is. It may be read as the top bytes of the long that ends with it. */
-    int positionEnd(int slot) {
-        return slots + positionBytes * (slot + 1);
+    long positionIn(byte[] bytes, int line, int slot) {
+        return Words.bitsFrom(bytes, line + slots, slot * entryBits) & ~(-1L << positionBits);
     }
 
-    long position(long endingWithIt) {
-        return endingWithIt >>> Byte.SIZE * (Long.BYTES - positionBytes);
+    /** Fills the line's first empty slot, which is that one. */
+    void put(byte[] bytes, int line, int slot, long hash, long position) {
+        bytes[line + slot] = (byte) tag(hash);
+        // The word that ends with the entry, so that no write reaches into the next cache line.
+        int bit = slots * Byte.SIZE + slot * entryBits;
+        int word = ((bit + entryBits - 1) >>> 3) - (Long.BYTES - 1);
+        long entry = (moreBits(hash) | position) & ~(-1L << entryBits);
+        Words.set(bytes, line + word, Words.get(bytes, line + word) | entry << (bit - word * Byte.SIZE));
     }
 
-    /** The row file of a position. For one that a damaged line gave, it is some file. */
-    int fileOf(long position) {
-        int file = coarse[(int) Math.min(position >>> coarseShift, COARSE_ENTRIES - 1)];
-        while (starts[file + 1] <= position && file + 1 < groups.length) {
-            file++;
-        }
-        return file;
+    private long moreBits(long hash) {
+        return hash >>> Byte.SIZE << positionBits;
     }
 
-    int offsetOf(long position, int file) {
-        return (int) (position - starts[file]) << RowGroups.ALIGNMENT_BITS;
+    private static int tag(long hash) {
+        return Math.max(1, (int) hash & 0xff);
     }
 
-    int check(int partition, int line, byte[] bytes, int from) {
-        return salt ^ FileLayout.mix(LINE_HASH.hashBytesToLong(bytes, from, CHECKED_BYTES), partition * lines + line);
-    }
-
-    private static int equalBytes(long bytes, int value) {
-        long differences = bytes ^ value * 0x0101010101010101L;
-        long zeros = ~((differences & 0x7f7f7f7f7f7f7f7fL) + 0x7f7f7f7f7f7f7f7fL | differences | 0x7f7f7f7f7f7f7f7fL);
-        return (int) ((zeros >>> 7) * 0x0102040810204080L >>> 56);
+    private static int zeros(long word) {
+        long low = 0x7f * Words.ONES;
+        return (int) Long.compress(~(((word & low) + low) | word), ~low);
     }
 }

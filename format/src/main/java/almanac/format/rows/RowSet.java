@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowSet {
     public static final RowSet EMPTY = new RowSet(List.of());
 
+    private static final int RECORD_BYTES_PER_CHECK = 110;
+
     private final List<FileRef> files;
     private final long id;
 
@@ -45,14 +47,20 @@ public final class RowSet {
         return files.stream().mapToLong(FileRef::recordBytes).sum();
     }
 
-    /** About what a copy holds, unpacked and indexed. */
+    /** What it counts as, toward a quota too: its records with a check for every few, and an index. Packing doesn't change that. */
     public long bytes() {
         return files.stream().mapToLong(RowSet::bytesOf).sum();
     }
 
     /** One file's share of {@link #bytes}. */
     public static long bytesOf(FileRef file) {
-        return RowGroups.expectedBytes(file) + IndexLayout.expectedBytes(file.rows());
+        long checks = Math.min(file.rows(), file.recordBytes() / RECORD_BYTES_PER_CHECK + 1);
+        return file.recordBytes() + checks * Long.BYTES + IndexLayout.expectedBytes(file.rows());
+    }
+
+    /** About what a copy holds, with the index. */
+    public long copyBytes() {
+        return files.stream().mapToLong(FileRef::length).sum() + IndexLayout.expectedBytes(rows());
     }
 
     public void encode(Encoder out) {

@@ -1,4 +1,4 @@
-/** A large table's rows in the order of their upload, and the index that a copy builds over them. */
+/** A large table's rows in checked blocks, and the index that a copy builds over them. */
 @NullMarked
 package almanac.format.rows;
 

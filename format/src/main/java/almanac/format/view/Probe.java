@@ -11,7 +11,7 @@ import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
-import almanac.format.rows.RowHints;
+import almanac.format.rows.RowSearch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -81,23 +81,15 @@ final class Probe {
     }
 
     void base(IndexedRows rows) {
-        IndexedRows.Search search = rows.new Search();
-        RowHints hints = rows.hints(Math.min(openCount, KEYS_PER_PASS));
+        RowSearch search = rows.search(Math.min(openCount, KEYS_PER_PASS));
         for (int from = 0; from < openCount && found.size() <= maxBytes; from += KEYS_PER_PASS) {
             int to = Math.min(openCount, from + KEYS_PER_PASS);
-            hints.load(hashes, from, to);
+            search.expect(hashes, from, to);
             for (int at = from; at < to && found.size() <= maxBytes; at++) {
                 int index = open[at];
-                int start = keys.start(index);
-                int length = keys.ends()[index] - start;
-                int file = hints.file(at - from);
-                long row = file == RowHints.NONE
-                        ? Span.ABSENT
-                        : search.inGroup(file, hints.offset(at - from), keys.bytes(), start, length, found);
-                if (row == Span.ABSENT) {
-                    row = search.find(hashes[at], keys.bytes(), start, length, found);
-                }
-                takeFileRow(index, row);
+                boolean isThere =
+                        search.findExpected(at - from, hashes[at], keys.bytes(), keys.start(index), keys.ends()[index]);
+                takeFileRow(index, isThere ? search.row().copyCells(found) : Span.ABSENT);
             }
         }
     }

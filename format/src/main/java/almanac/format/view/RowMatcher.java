@@ -2,37 +2,33 @@ package almanac.format.view;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.bytes.Span;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
-import almanac.format.keyed.Found;
+import almanac.format.codec.Chunk;
+import almanac.format.codec.Stripes;
 import almanac.format.keyed.OpenLayer;
-import almanac.format.keyed.RecordBatch;
-import almanac.format.keyed.Records;
 import almanac.format.keyed.Value;
 import almanac.format.rows.IndexedRows;
-import almanac.format.rows.RowFile;
-import almanac.format.rows.RowGroups;
-import almanac.format.rows.RowHints;
+import almanac.format.rows.RowPacker;
+import almanac.format.rows.RowSearch;
+import almanac.format.rows.StripeCursor;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a new file that the previous one has too, exactly. It first tries the row after its last match, so a
- * file in the same order needs the index only where rows were added or removed. One thread at a time.
+ * Finds the rows of a new file that the previous one has too, exactly. It first tries the row after its last match in the key's
+ * stripe, so a file in the same order needs the index only where rows were added or removed. One thread at a time.
  *
  * <p>A match is told by the row's number among the previous row files. A row that only their differences have has none,
  * and so never matches.
  */
 public final class RowMatcher {
-    /** After so many searches in a row the file is taken to be in another order, and searches are prefetched. */
-    private static final int SEARCHES_OUT_OF_ORDER = 4;
-
-    private static final int PREFETCHED_KEYS = 64;
+    private static final int ROWS_PER_PASS = 128;
 
     public interface Matches {
-        void add(long row);
+        /** The new file repeats the rows between these numbers. */
+        void add(long first, long end);
 
         /** The new file has that row's key with other cells. */
         void replace(long row);
@@ -40,115 +36,122 @@ public final class RowMatcher {
 
     private final KeyHash hash;
     private final List<OpenLayer> differences;
-    private final IndexedRows rows;
-    private final IndexedRows.Search search;
-    private final RowHints hints;
+    private final RowSearch search;
     private final boolean repeatsKeys;
-    private final Found scratch = new Found(0);
+    private final @Nullable StripeCursor[] cursors = new StripeCursor[Stripes.COUNT];
 
-    /** At the row after the last that was found, if {@link #hasNext}. */
-    private RowGroups.@Nullable Cursor cursor;
+    /** For each stripe, the matches that have not been told yet. They end after the last row that was found. */
+    private final long[] firsts = new long[Stripes.COUNT];
 
-    private boolean hasNext;
-    private long firstRowOfFile;
-    private int searchesInARow;
-    private long foundRow;
+    private final long[] ends = new long[Stripes.COUNT];
+
+    /** Otherwise all of a pass's rows are searched for together, and the cursors rest. */
+    private boolean isInOrder = true;
+
+    /** The rows of this pass that didn't follow the last of their stripe. */
+    private int strays;
 
     /** The view is of a file alone, with row files. */
     public RowMatcher(TableView previous) {
+        IndexedRows rows = requireNonNull(previous.rows());
         this.hash = previous.hash();
         this.differences = previous.layers();
-        this.rows = requireNonNull(previous.rows());
-        this.search = rows.new Search();
-        this.hints = rows.hints(PREFETCHED_KEYS);
+        this.search = rows.search(ROWS_PER_PASS);
         this.repeatsKeys = rows.repeatsKeys();
     }
 
-    /** Tells of each record that matches, and adds the others to the packer. */
-    public void match(Records records, Matches matches, RowFile.Packer others) {
-        RecordBatch batch = RecordBatch.of(records, hash);
-        Value[] changed = Overlay.newest(differences, batch.hashes(), batch::key);
-        Records at = batch.all();
-        for (int index = 0, firstHinted = 0, prefetched = 0; at.next(); index++) {
-            if (searchesInARow >= SEARCHES_OUT_OF_ORDER && index >= prefetched) {
-                firstHinted = index;
-                prefetched = Math.min(batch.count(), index + PREFETCHED_KEYS);
-                hints.load(batch.hashes(), index, prefetched);
+    /** Tells of the rows that match, at the latest by {@link #finish}, and adds the others to the packer. */
+    public void match(Chunk chunk, Matches matches, RowPacker others) {
+        for (int from = 0; from < chunk.rows(); from += ROWS_PER_PASS) {
+            int first = from;
+            long[] hashes = new long[Math.min(ROWS_PER_PASS, chunk.rows() - first)];
+            for (int at = 0; at < hashes.length; at++) {
+                int start = chunk.start(first + at, 0);
+                hashes[at] = hash.of(chunk.text(), start, chunk.end(first + at, 0) - start);
             }
-            Value difference = changed[index];
-            // Of a key's several rows, the one that the index leads to stands for all.
-            boolean isOnlyRow = difference == null || !repeatsKeys;
-            Records old = isOnlyRow && index < prefetched && searchesInARow >= SEARCHES_OUT_OF_ORDER
-                    ? followHint(at, index - firstHinted)
-                    : null;
-            boolean isAtCursor = old == null;
-            old = old != null ? old : find(at, batch.hashes()[index], isOnlyRow);
-            boolean same = old != null
-                    && (difference == null
-                            ? old.isLike(at)
-                            : !difference.kind().deletes() && Arrays.equals(difference.bytes(), at.value()));
-            if (same) {
-                matches.add(foundRow);
-            } else {
-                others.add(at.array(), at.start(), at.end());
-                if (old != null && (difference == null || !difference.kind().deletes())) {
-                    matches.replace(foundRow);
+            Value[] changed = Overlay.newest(differences, hashes, at -> chunk.field(first + at, 0));
+            if (!isInOrder) {
+                search.expect(hashes, 0, hashes.length);
+            }
+            strays = 0;
+            for (int at = 0; at < hashes.length; at++) {
+                if (!match(chunk, first + at, hashes[at], changed[at], matches)) {
+                    others.add(chunk, first + at);
                 }
             }
-            if (old != null && isAtCursor) {
-                hasNext = requireNonNull(cursor).next();
-            }
+            isInOrder = strays <= hashes.length / 4;
+        }
+    }
+
+    public void finish(Matches matches) {
+        for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+            startOver(stripe, 0, matches);
         }
     }
 
     /** The number of the row that stands for a key, or -1 if the row files lack it. */
     public long rowOf(Key key) {
-        return seek(key.hash(), key.bytes(), 0, key.bytes().length) != null ? foundRow : -1;
+        return search.find(key.hash(), key.bytes(), 0, key.bytes().length) ? search.number() : -1;
     }
 
-    /** Reads only the group that was loaded for the key, and leaves the cursor behind. Null if the key isn't there. */
-    private @Nullable Records followHint(Records at, int hint) {
-        int file = hints.file(hint);
-        if (file == RowHints.NONE) {
-            return null;
+    private boolean match(Chunk chunk, int row, long keyHash, @Nullable Value difference, Matches matches) {
+        // Of a key's several rows, the one that the index leads to stands for all.
+        long number = isInOrder
+                ? follow(chunk, row, keyHash, difference == null || !repeatsKeys)
+                : lookUp(chunk, row, keyHash);
+        if (number < 0) {
+            strays++;
+            return false;
         }
-        RowGroups groups = rows.file(file);
-        int length = groups.groupBytes(hints.offset(hint));
-        byte[] group = scratch.reserve(length);
-        groups.copy(hints.offset(hint), length, group, 0);
-        Records old = new Records(group, RowGroups.HEADER_BYTES, length);
-        for (long row = rows.firstRow(file) + RowGroups.firstRow(group, 0); old.next(); row++) {
-            if (old.hasKey(at.array(), at.keyStart(), at.keyLength())) {
-                // Two neighbours show that the order is back.
-                searchesInARow = row == foundRow + 1 ? 0 : searchesInARow;
-                foundRow = row;
-                hasNext = false;
-                return old;
+        int stripe = Stripes.of(keyHash);
+        if (number != ends[stripe]) {
+            strays += ends[stripe] == 0 ? 0 : 1;
+            startOver(stripe, number, matches);
+        }
+        boolean stands = difference == null || !difference.kind().deletes();
+        if (difference == null
+                ? search.row().isLike(chunk, row)
+                : stands && Arrays.equals(difference.bytes(), chunk.cells(row))) {
+            ends[stripe]++;
+            return true;
+        }
+        startOver(stripe, number + 1, matches);
+        if (stands) {
+            matches.replace(number);
+        }
+        return false;
+    }
+
+    private void startOver(int stripe, long number, Matches matches) {
+        if (ends[stripe] > firsts[stripe]) {
+            matches.add(firsts[stripe], ends[stripe]);
+        }
+        firsts[stripe] = number;
+        ends[stripe] = number;
+    }
+
+    /** Reads the previous row with that row's key, and returns its number, or -1. */
+    private long follow(Chunk chunk, int row, long keyHash, boolean mayBeNext) {
+        int start = chunk.start(row, 0);
+        int end = chunk.end(row, 0);
+        StripeCursor cursor = cursors[Stripes.of(keyHash)];
+        if (cursor == null) {
+            cursor = new StripeCursor();
+            cursors[Stripes.of(keyHash)] = cursor;
+        }
+        if (!mayBeNext || !cursor.next(search.row()) || !search.row().hasKey(chunk.text(), start, end)) {
+            if (!search.find(keyHash, chunk.text(), start, end)) {
+                return -1;
             }
+            search.place(cursor);
         }
-        return null;
+        return cursor.number();
     }
 
-    private @Nullable Records find(Records at, long keyHash, boolean mayBeNext) {
-        if (mayBeNext && hasNext && requireNonNull(cursor).record().hasKey(at.array(), at.keyStart(), at.keyLength())) {
-            searchesInARow = 0;
-            foundRow = firstRowOfFile + cursor.row();
-            return cursor.record();
-        }
-        searchesInARow++;
-        return seek(keyHash, at.array(), at.keyStart(), at.keyLength());
-    }
-
-    private @Nullable Records seek(long keyHash, byte[] bytes, int keyStart, int keyLength) {
-        if (search.find(keyHash, bytes, keyStart, keyLength, scratch) == Span.ABSENT) {
-            return null;
-        }
-        cursor = rows.file(search.file()).from(search.offset());
-        firstRowOfFile = rows.firstRow(search.file());
-        do {
-            hasNext = cursor.next();
-        } while (hasNext && !cursor.record().hasKey(bytes, keyStart, keyLength));
-        foundRow = firstRowOfFile + cursor.row();
-        return cursor.record();
+    /** The same, for a row of a pass that was expected. */
+    private long lookUp(Chunk chunk, int row, long keyHash) {
+        return search.findExpected(row % ROWS_PER_PASS, keyHash, chunk.text(), chunk.start(row, 0), chunk.end(row, 0))
+                ? search.number()
+                : -1;
     }
 }

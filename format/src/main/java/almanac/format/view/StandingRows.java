@@ -8,13 +8,17 @@ import almanac.format.cells.Rows;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.RecordBatch;
+import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.StoredRows;
 import almanac.format.keyed.Value;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
-import java.util.ArrayList;
+import almanac.format.rows.RowPacker;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the rows that a table's file has once its differences are applied. A changed row keeps its place, so that a later
@@ -25,44 +29,29 @@ public final class StandingRows {
     private static final int KEYS_AT_ONCE = 256;
 
     private final TableView file;
-    private final RowFile.Packer packer = new RowFile.Packer();
-    private final List<RowFile.Frames> pieces = new ArrayList<>();
+    private final RowPacker packer;
 
     /** The view is of a file alone. */
-    public StandingRows(TableView file) {
+    public StandingRows(TableView file, Packing packing) {
         this.file = file;
+        this.packer = packing.packer();
     }
 
-    /** Those of one row file, as far as their numbers are wanted. */
-    public List<RowFile.Frames> ofRowFile(int number, LongPredicate isWanted) {
+    /** Those of one row file, as far as their numbers are wanted. No two frames are joined, since that would sort them anew. */
+    public RowFile.Frames ofRowFile(int number, LongPredicate isWanted) {
         IndexedRows rows = requireNonNull(file.rows());
         RowMatcher numbers = rows.repeatsKeys() ? new RowMatcher(file) : null;
-        List<OpenLayer> layers = file.layers();
-        long[] next = {rows.firstRow(number)};
-        rows.file(number).forEachBatch(records -> {
-            RecordBatch batch = RecordBatch.of(records, layers.isEmpty() ? null : file.hash());
-            Value[] differences = Overlay.newest(layers, batch.hashes(), batch::key);
-            for (int index = 0; index < batch.count(); index++) {
-                long row = next[0]++;
-                Value difference = differences[index];
-                if (!isWanted.test(row)) {
-                    continue;
-                }
-                if (difference == null) {
-                    packer.add(batch.bytes(), batch.starts()[index], batch.starts()[index + 1]);
-                } else if (!difference.kind().deletes()
-                        && (numbers == null
-                                || numbers.rowOf(new Key(batch.hashes()[index], batch.key(index))) == row)) {
-                    packer.add(batch.key(index), difference.bytes());
-                }
-                cutIfFull();
-            }
-        });
-        return finish();
+
+        long[] next = {rows.all().firstRow(number)};
+        for (StoredRows.Batches frame : rows.all().framesOf(number)) {
+            frame.forEach(records -> next[0] += add(records, next[0], isWanted, numbers));
+            packer.endFrame();
+        }
+        return packer.take();
     }
 
     /** Those of a slice whose keys no row file has. */
-    public List<RowFile.Frames> ofKeyed(Slice slice) {
+    public RowFile.Frames ofKeyed(Slice slice) {
         RecordBatch batch =
                 RecordBatch.of(MergeCursor.of(file.layers(), file.hash(), slice).rows(), null);
         TableView rowFiles = file.below(file.layers().size());
@@ -73,22 +62,35 @@ public final class StandingRows {
                     PIECE_BYTES);
             for (int index = 0; index < found.count(); index++, next++) {
                 if (!found.found(index)) {
-                    packer.add(batch.bytes(), batch.starts()[next], batch.starts()[next + 1]);
-                    cutIfFull();
+                    add(batch, next);
                 }
             }
         }
-        return finish();
+        return packer.take();
     }
 
-    private void cutIfFull() {
-        if (packer.recordBytes() >= PIECE_BYTES) {
-            pieces.add(packer.take());
+    /** Returns how many records there were. {@code numbers} is null unless some key has several rows. */
+    private int add(Records records, long firstRow, LongPredicate isWanted, @Nullable RowMatcher numbers) {
+        List<OpenLayer> layers = file.layers();
+        RecordBatch batch = RecordBatch.of(records, layers.isEmpty() ? null : file.hash());
+        Value[] differences = Overlay.newest(layers, batch.hashes(), batch::key);
+        for (int index = 0; index < batch.count(); index++) {
+            long row = firstRow + index;
+            Value difference = differences[index];
+            if (!isWanted.test(row)) {
+                continue;
+            }
+            if (difference == null) {
+                add(batch, index);
+            } else if (!difference.kind().deletes()
+                    && (numbers == null || numbers.rowOf(new Key(batch.hashes()[index], batch.key(index))) == row)) {
+                packer.add(batch.key(index), difference.bytes());
+            }
         }
+        return batch.count();
     }
 
-    private List<RowFile.Frames> finish() {
-        pieces.add(packer.take());
-        return pieces;
+    private void add(RecordBatch batch, int index) {
+        packer.addAll(new Records(batch.bytes(), batch.starts()[index], batch.starts()[index + 1]));
     }
 }

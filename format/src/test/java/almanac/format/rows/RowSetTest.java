@@ -1,137 +1,86 @@
 package almanac.format.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.format.AnyRows;
 import almanac.format.bytes.CorruptFileException;
-import almanac.format.bytes.Encoder;
-import almanac.format.bytes.Output;
-import almanac.format.cells.Cells;
 import almanac.format.cells.KeyHash;
-import almanac.format.cells.Keys;
-import almanac.format.cells.Rows;
-import almanac.format.cells.Schema;
-import almanac.format.keyed.Duplicate;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Records;
-import almanac.format.view.TableView;
-import java.lang.foreign.MemorySegment;
+import almanac.format.keyed.Slice;
+import almanac.format.view.StandingRows;
 import java.util.AbstractList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
-/** Row files, unpacked and indexed, agree with a plain map, and damage gives no wrong answer. */
+/** Row files and their index agree with a plain map, and damage gives no wrong answer. */
 class RowSetTest {
-    private static final Schema SCHEMA = new Schema(List.of("id", "a"), 0);
+    @Property(seed = "1", tries = 120)
+    void findsEachKeyAndListsThoseThatRepeat(@ForAll long seed, @ForAll @IntRange(min = 0, max = 40) int positionBits) {
+        SplittableRandom random = new SplittableRandom(seed);
+        var chunks = AnyRows.chunks(random, 1 + random.nextInt(6), 1 << random.nextInt(13));
 
-    /** All that a copy has of some rows. */
-    private static final class Opened {
-        final KeyHash hash;
-        final List<byte[]> local = new ArrayList<>();
-        final RowSet set;
-        final IndexedRows rows;
-
-        Opened(List<Map.Entry<String, String>> content, int rowsPerFile, long seed, int positionBytes) {
-            hash = new KeyHash(seed);
-            List<FileRef> files = new ArrayList<>();
-            for (int from = 0; from < content.size(); from += rowsPerFile) {
-                RowFile.Packer packer = new RowFile.Packer();
-                content.subList(from, Math.min(content.size(), from + rowsPerFile))
-                        .forEach(
-                                row -> packer.add(row.getKey().getBytes(UTF_8), Cells.encode(List.of(row.getValue()))));
-                files.add(RowFile.seal(List.of(packer.take())));
-            }
-            set = new RowSet(files);
-            List<RowGroups> groups = new ArrayList<>();
-            List<IndexWriter.Hashes> hashes = new ArrayList<>();
-            Queue<RowHasher.Scratch> spares = new ArrayDeque<>();
-            for (FileRef file : files) {
-                RowHasher hasher = new RowHasher(file, hash, spares);
-                // Every other file is hashed as one that was found on the disk.
-                RowGroups.RowVisitor visitor = groups.size() % 2 == 0 ? hasher : RowGroups.RowVisitor.NONE;
-                groups.add(new RowGroups(
-                        file, written(output -> RowGroups.write(file, file.inlineBytes(), visitor, output), local)));
-                Encoder pairs = new Encoder();
-                RowHashes made = hasher.finish(groups.getLast(), (piece, length) -> pairs.raw(piece, 0, length));
-                hashes.add(new IndexWriter.Hashes(made, MemorySegment.ofArray(pairs.toBytes())));
-            }
-            IndexLayout layout = new IndexLayout(set, groups, positionBytes);
-            List<byte[]> firstFiles = new ArrayList<>();
-            for (int keptBytes : new int[] {0, Integer.MAX_VALUE}) {
-                written(output -> new IndexWriter(layout, hash, hashes, keptBytes).write(0, output), firstFiles);
-            }
-            assertThat(firstFiles.getFirst())
-                    .as("with the duplicates found a second time")
-                    .isEqualTo(firstFiles.getLast());
-            rows = new IndexedRows(
-                    set,
-                    layout,
-                    IntStream.range(0, IndexLayout.files(set))
-                            .mapToObj(file ->
-                                    written(output -> new IndexWriter(layout, hash, hashes).write(file, output), local))
-                            .toList());
-        }
-
-        List<String> lookUp(List<String> keys) {
-            Rows found = new TableView(1, SCHEMA, hash, List.of(), rows).lookup(Keys.of(keys), Integer.MAX_VALUE);
-            return IntStream.range(0, keys.size())
-                    .mapToObj(key -> found.found(key) ? found.cells(key).getFirst() : null)
-                    .toList();
-        }
-
-        Map<String, String> duplicates() {
-            Map<String, String> listed = new TreeMap<>();
-            for (int partition = 0; partition < 1 << IndexLayout.partitionBits(set); partition++) {
-                for (Records at = Records.of(rows.duplicates(partition)); at.next(); ) {
-                    Duplicate rows = Duplicate.decode(at.value());
-                    listed.put(
-                            new String(at.key(), UTF_8),
-                            List.of(
-                                            Cells.decode(rows.first()).getFirst(),
-                                            Cells.decode(rows.last()).getFirst(),
-                                            rows.differs(),
-                                            rows.count())
-                                    .toString());
-                }
-            }
-            return listed;
-        }
-
-        private static MemorySegment written(Consumer<Output> content, List<byte[]> files) {
-            Encoder bytes = new Encoder();
-            content.accept((piece, length) -> bytes.raw(piece, 0, length));
-            files.add(bytes.toBytes());
-            return MemorySegment.ofArray(files.getLast());
-        }
+        assertAgrees(chunks, new Loaded(chunks, seed, positionBits));
     }
 
-    @Property(seed = "1", tries = 150)
-    void findsEachKeyAndListsThoseThatRepeat(
-            @ForAll long seed,
-            @ForAll @IntRange(min = 1, max = 3000) int count,
-            @ForAll @IntRange(min = 1, max = 6000) int keys,
-            @ForAll @IntRange(min = 20, max = 2000) int rowsPerFile,
-            @ForAll @IntRange(min = 4, max = 5) int positionBytes) {
-        SplittableRandom random = new SplittableRandom(seed);
-        List<Map.Entry<String, String>> content = Stream.generate(() -> Map.entry(
-                        "k" + random.nextInt(keys), "v".repeat(random.nextInt(20) == 0 ? 200 : random.nextInt(2))))
-                .limit(count)
-                .toList();
-        assertAgrees(content, new Opened(content, rowsPerFile, seed, positionBytes));
+    @Example
+    void holdsTheLongestRowsAndTheMostColumns() {
+        SplittableRandom random = new SplittableRandom(1);
+        var chunks = AnyRows.chunks(random, 501, 100);
+        for (List<List<String>> chunk : chunks) {
+            chunk.getFirst().set(0, AnyRows.bytes(random, 2048, 256));
+            chunk.getFirst()
+                    .set(1 + random.nextInt(500), AnyRows.bytes(random, 1 << 20, random.nextBoolean() ? 4 : 256));
+            chunk.getLast().replaceAll(_ -> AnyRows.bytes(random, 2048, 256));
+        }
+
+        assertAgrees(chunks, new Loaded(chunks, 1, 0));
+    }
+
+    @Example
+    void aSetOfManyPartitionsFindsEachKey() {
+        var chunks = chunks(600_000, 70_000, row -> List.of("key" + row % 599_000, Integer.toString(row)));
+        Loaded loaded = new Loaded(chunks, 7, 0);
+
+        assertThat(loaded.rows.layout().partitions()).isEqualTo(4);
+        assertFinds(chunks, loaded);
+    }
+
+    /** As when the wrong column is taken for the key. Its stripe has all the rows. */
+    @Example
+    void oneKeyInEveryRowTakesOneSlot() {
+        var chunks = chunks(300_000, 100_000, row -> List.of("key", Integer.toString(row)));
+
+        assertFinds(chunks, new Loaded(chunks, 7, 0));
+    }
+
+    /** A listing that a fold or a purge meets goes on by the number of rows that it has given. */
+    @Property(seed = "1", tries = 20)
+    void rowsThatAreWrittenAnewKeepTheirOrder(@ForAll long seed) {
+        Loaded loaded = new Loaded(chunks(3000, 1500, row -> List.of("k" + row, "v".repeat(row % 9))), seed, 0);
+
+        FileRef folded = RowFile.seal(
+                List.of(new StandingRows(loaded.view(), new Packing(loaded.hash)).ofRowFile(0, _ -> true)));
+
+        assertThat(AnyRows.byWindows(folded, folded.inlineBytes(), 0))
+                .isEqualTo(AnyRows.of(each -> loaded.rows.all().forEachBatch(0, each)));
     }
 
     /** Indexes a partition in which every key comes twice. */
@@ -141,23 +90,9 @@ class RowSetTest {
         private Duplicates() {}
 
         public static void main(String[] args) {
-            Opened opened = new Opened(
-                    new AbstractList<>() {
-                        @Override
-                        public Map.Entry<String, String> get(int row) {
-                            return Map.entry("k" + row % KEYS, "v");
-                        }
-
-                        @Override
-                        public int size() {
-                            return 2 * KEYS;
-                        }
-                    },
-                    32 << 10,
-                    7,
-                    4);
+            Loaded loaded = new Loaded(chunks(2 * KEYS, 8 << 10, row -> List.of("k" + row % KEYS, "v")), 7, 0);
             int listed = 0;
-            for (Records at = Records.of(opened.rows.duplicates(0)); at.next(); ) {
+            for (Records at = Records.of(loaded.rows.duplicates(Slice.ALL)); at.next(); ) {
                 listed++;
             }
             System.out.print(listed);
@@ -184,79 +119,150 @@ class RowSetTest {
     }
 
     @Example
-    void aSetOfManyPartitionsFindsEachKey() {
-        List<Map.Entry<String, String>> content = IntStream.range(0, 600_000)
-                .mapToObj(row -> Map.entry("key" + row % 599_000, Integer.toString(row)))
-                .toList();
-        Opened opened = new Opened(content, 70_000, 7, 4);
-
-        assertThat(IndexLayout.files(opened.set)).isEqualTo(8);
-        assertAgrees(content, opened);
-    }
-
-    @Example
     void noDamagedByteGivesAWrongAnswer() {
-        List<Map.Entry<String, String>> content = IntStream.range(0, 60)
-                .mapToObj(row -> Map.entry("key" + row % 59, "v".repeat(row % 59 * 3)))
-                .toList();
-        Opened opened = new Opened(content, 25, 3, 4);
-        List<String> keys = IntStream.range(0, 200).mapToObj(row -> "key" + row).toList();
-        List<Object> sound = List.of(opened.lookUp(keys), opened.duplicates());
+        Loaded loaded = new Loaded(chunks(60, 13, row -> List.of("key" + row % 59, "v".repeat(row % 59 * 3))), 3, 0);
+        List<Object> sound = answers(loaded);
         int caught = 0;
-        for (byte[] file : opened.local) {
+        for (byte[] file : loaded.local) {
             for (int at = 0; at < file.length; at++) {
                 byte was = file[at];
                 file[at] = (byte) (at % 2 == 0 ? was ^ 1 << at % 7 : ~was);
-                try {
-                    assertThat(List.of(opened.lookUp(keys), opened.duplicates()))
-                            .isEqualTo(sound);
-                } catch (CorruptFileException _) {
-                    caught++;
-                }
+                caught += isCaught(loaded, sound) ? 1 : 0;
                 file[at] = was;
             }
         }
-        assertThat(caught).isGreaterThan((int) opened.set.recordBytes());
+        assertThat(caught).isGreaterThan((int) loaded.set.recordBytes());
+    }
+
+    /** As a torn write leaves them, in a file that is written over an old one. */
+    @Example
+    void norDoZerosOrSoundBlocksOfAnotherPlaceOrFile() {
+        IntFunction<Loaded> night = number -> new Loaded(
+                chunks(200, 50, row -> List.of("key" + (100 + row), Integer.toString(1000 + row * number))), 3, 0);
+        Loaded loaded = night.apply(1);
+        Loaded other = night.apply(3);
+        List<Object> sound = answers(loaded);
+        int caught = 0;
+        for (int number = 0; number < loaded.local.size(); number++) {
+            byte[] file = loaded.local.get(number);
+            byte[] was = file.clone();
+            for (byte[] source : List.of(new byte[Blocks.BYTES], was, other.local.get(number))) {
+                for (int at = 0; at + Blocks.BYTES <= file.length; at += Blocks.BYTES) {
+                    for (int from = 0; from + Blocks.BYTES <= source.length; from += Blocks.BYTES) {
+                        System.arraycopy(source, from, file, at, Blocks.BYTES);
+                        caught += isCaught(loaded, sound) ? 1 : 0;
+                        System.arraycopy(was, at, file, at, Blocks.BYTES);
+                    }
+                }
+            }
+        }
+        assertThat(caught).isGreaterThan(200);
     }
 
     @Example
-    void noDamagedByteOfARowFileIsUnpacked() {
-        FileRef file = new Opened(List.of(Map.entry("a", "1"), Map.entry("b", "2")), 2, 1, 4)
-                .set
-                .files()
-                .getFirst();
-        for (int at = 0; at < RowFile.framesEnd(file); at++) {
-            byte[] damaged = file.inlineBytes().clone();
-            damaged[at] ^= 4;
-            assertThatThrownBy(() -> RowFile.read(file, damaged, _ -> {})).isInstanceOf(CorruptFileException.class);
+    void rowsThatAnotherHashSortedDoNotOpen() {
+        Loaded loaded = new Loaded(chunks(2, 2, row -> List.of("k" + row)), 1, 0);
+
+        assertThatThrownBy(() -> new OpenRows(loaded.set, new KeyHash(2), List.of(Source.of(loaded.local.getFirst()))))
+                .hasMessageContaining("another table's hash");
+    }
+
+    private static boolean isCaught(Loaded loaded, List<Object> sound) {
+        List<Object> answers = answers(loaded);
+        for (int way = 0; way < sound.size(); way++) {
+            assertThat(answers.get(way)).isIn(sound.get(way), CorruptFileException.class);
+        }
+        return !answers.equals(sound);
+    }
+
+    /** What each way of reading gives, or the class of its failure. */
+    private static List<Object> answers(Loaded loaded) {
+        FileRef file = loaded.set.files().getFirst();
+        return Stream.<Supplier<Object>>of(
+                        () -> loaded.lookUp(IntStream.range(0, 320)
+                                .mapToObj(row -> "key" + row)
+                                .toList()),
+                        loaded::duplicates,
+                        () -> AnyRows.byWindows(file, file.inlineBytes(), 0),
+                        () -> AnyRows.of(each -> RowFile.read(file, file.inlineBytes(), each)))
+                .map(way -> {
+                    try {
+                        return way.get();
+                    } catch (CorruptFileException _) {
+                        return CorruptFileException.class;
+                    }
+                })
+                .toList();
+    }
+
+    /** Each is made when it is asked for. */
+    private static List<List<List<String>>> chunks(int rows, int perChunk, IntFunction<List<String>> row) {
+        return new AbstractList<>() {
+            @Override
+            public List<List<String>> get(int chunk) {
+                return IntStream.range(chunk * perChunk, Math.min(rows, (chunk + 1) * perChunk))
+                        .mapToObj(row)
+                        .toList();
+            }
+
+            @Override
+            public int size() {
+                return Math.ceilDiv(rows, perChunk);
+            }
+        };
+    }
+
+    private static void assertAgrees(List<List<List<String>>> chunks, Loaded loaded) {
+        assertFinds(chunks, loaded);
+        List<List<String>> sent = chunks.stream().flatMap(List::stream).toList();
+        assertThat(loaded.set.recordBytes()).isEqualTo(AnyRows.records(sent).size());
+        assertThat(AnyRows.of(each -> loaded.set.files().forEach(file -> RowFile.read(file, file.inlineBytes(), each))))
+                .isEqualTo(sent);
+
+        List<String> storedKeys = new ArrayList<>();
+        IntStream.range(0, loaded.set.files().size()).forEach(number -> {
+            FileRef file = loaded.set.files().get(number);
+            List<List<String>> stored = AnyRows.of(each -> loaded.rows.all().forEachBatch(number, each));
+            assertThat(AnyRows.byWindows(file, file.inlineBytes(), 0)).isEqualTo(stored);
+            assertThat(AnyRows.byWindows(file, file.inlineBytes(), 300_000)).isEqualTo(stored);
+            stored.forEach(row -> storedKeys.add(row.getFirst()));
+        });
+        assertNumbers(storedKeys, loaded);
+    }
+
+    private static void assertNumbers(List<String> storedKeys, Loaded loaded) {
+        List<byte[]> keys =
+                loaded.rows.all().keysOf(LongStream.range(0, loaded.set.rows()).toArray());
+        assertThat(keys.stream().map(key -> new String(key, ISO_8859_1))).isEqualTo(storedKeys);
+        Map<String, Long> firstNumbers = new HashMap<>();
+        RowSearch search = loaded.rows.search(0);
+        for (int row = 0; row < keys.size(); row++) {
+            byte[] key = keys.get(row);
+            firstNumbers.putIfAbsent(storedKeys.get(row), (long) row);
+            assertThat(search.find(loaded.hash.of(key), key, 0, key.length) ? search.number() : -1)
+                    .isEqualTo(firstNumbers.get(storedKeys.get(row)));
         }
     }
 
-    private static void assertAgrees(List<Map.Entry<String, String>> content, Opened opened) {
-        Map<String, List<String>> byKey = new TreeMap<>();
-        content.forEach(row ->
-                byKey.computeIfAbsent(row.getKey(), _ -> new ArrayList<>()).add(row.getValue()));
-        List<String> keys = List.copyOf(byKey.keySet());
-        List<String> found = opened.lookUp(keys);
-        Map<String, String> repeated = new TreeMap<>();
-        for (int key = 0; key < keys.size(); key++) {
-            List<String> values = byKey.get(keys.get(key));
-            if (!values.contains(found.get(key))) {
-                throw new AssertionError(keys.get(key) + " has " + found.get(key));
-            }
-            if (values.size() > 1) {
+    private static void assertFinds(List<List<List<String>>> chunks, Loaded loaded) {
+        Map<String, List<List<String>>> byKey =
+                chunks.stream().flatMap(List::stream).collect(Collectors.groupingBy(List::getFirst));
+        Map<String, List<Object>> repeated = new HashMap<>();
+        byKey.forEach((key, rows) -> {
+            if (rows.size() > 1) {
                 repeated.put(
-                        keys.get(key),
-                        List.of(
-                                        values.getFirst(),
-                                        values.getLast(),
-                                        Set.copyOf(values).size() > 1,
-                                        values.size())
-                                .toString());
+                        key, List.of(rows.getFirst(), rows.getLast(), new HashSet<>(rows).size() > 1, rows.size()));
             }
-        }
-        assertThat(opened.lookUp(keys.stream().limit(5000).map(key -> key + "?").toList()))
-                .containsOnlyNulls();
-        assertThat(opened.duplicates()).isEqualTo(repeated);
+        });
+        List<String> absent = byKey.keySet().stream()
+                .limit(5000)
+                .map(key -> key + "?")
+                .filter(key -> !byKey.containsKey(key))
+                .toList();
+
+        assertThat(loaded.lookUp(List.copyOf(byKey.keySet())))
+                .isEqualTo(byKey.values().stream().map(List::getFirst).toList());
+        assertThat(loaded.lookUp(absent)).containsOnlyNulls();
+        assertThat(loaded.duplicates()).isEqualTo(repeated);
     }
 }

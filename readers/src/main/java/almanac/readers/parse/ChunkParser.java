@@ -3,7 +3,6 @@ package almanac.readers.parse;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
-import almanac.format.rows.RowFile;
 import almanac.readers.csv.RowReader;
 import almanac.readers.csv.RowSource;
 import almanac.readers.csv.Slice;
@@ -16,6 +15,8 @@ final class ChunkParser {
     /** A chunk whose rows take more than one line this often has the lines of only its first rows. */
     private static final int MAX_JUMPS = 1024;
 
+    private static final int BATCH_BYTES = 128 << 10;
+
     private static final ThreadLocal<ChunkParser> PARSERS = ThreadLocal.withInitial(ChunkParser::new);
 
     /** Its rows' lines are counted from the chunk's start. */
@@ -27,7 +28,7 @@ final class ChunkParser {
     }
 
     private byte[] text = new byte[0];
-    private byte[] records = new byte[2 * RowFile.FRAME_BYTES];
+    private byte[] records = new byte[2 * BATCH_BYTES];
 
     static ChunkParser ofThread() {
         return PARSERS.get();
@@ -58,16 +59,16 @@ final class ChunkParser {
                 }
             }
             if (records.length - position < reader.roomNeeded()) {
-                records = Arrays.copyOf(records, RowFile.FRAME_BYTES + reader.roomNeeded());
+                records = Arrays.copyOf(records, BATCH_BYTES + reader.roomNeeded());
             }
             position = reader.write(records, position);
             rows++;
             if (reader.lines() == expectedLine + 1) {
-                position = reader.writePlain(records, position, RowFile.FRAME_BYTES);
+                position = reader.writePlain(records, position, BATCH_BYTES);
                 rows += reader.lines() - 1 - expectedLine;
                 expectedLine = reader.lines() - 1;
             }
-            if (position >= RowFile.FRAME_BYTES) {
+            if (position >= BATCH_BYTES) {
                 handler.accept(records, position, rows - handedOver);
                 handedOver = rows;
                 position = 0;

@@ -13,7 +13,7 @@ import almanac.format.cells.Cells;
 import almanac.format.cells.IpPrefixes;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
-import almanac.format.rows.RowFile;
+import almanac.format.keyed.Records;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Places;
 import almanac.readers.csv.RowSource;
@@ -32,7 +32,7 @@ final class RangeRows implements RowSource {
     private final int mostChunkBytes;
     private final RowText text;
 
-    private final Deque<byte[]> frames = new ArrayDeque<>();
+    private final Deque<byte[]> batches = new ArrayDeque<>();
     private final Deque<List<String>> rows = new ArrayDeque<>();
     private final Deque<String> prefixes = new ArrayDeque<>();
     private LineNumbers lines = LineNumbers.NONE;
@@ -71,14 +71,14 @@ final class RangeRows implements RowSource {
     }
 
     /** Takes the file's next chunk, once it has no more of the last. */
-    void take(RowParser.Chunk<RowFile.Frames> chunk) {
-        frames.addAll(chunk.value().frames());
+    void take(RowParser.Chunk<List<byte[]>> chunk) {
+        batches.addAll(chunk.value());
         lines = chunk.lines();
         rowsTaken = 0;
     }
 
     boolean hasMore() {
-        return !prefixes.isEmpty() || !rows.isEmpty() || !frames.isEmpty();
+        return !prefixes.isEmpty() || !rows.isEmpty() || !batches.isEmpty();
     }
 
     void startChunk() {
@@ -131,12 +131,9 @@ final class RangeRows implements RowSource {
 
     private void nextRange() {
         if (rows.isEmpty()) {
-            byte[] frame = frames.remove();
-            RowFile.readFrames(frame, 0, frame.length, at -> {
-                while (at.next()) {
-                    rows.add(asWritten.row(new String(at.key(), UTF_8), Cells.decode(at.value())));
-                }
-            });
+            for (Records at = Records.of(batches.remove()); at.next(); ) {
+                rows.add(asWritten.row(new String(at.key(), UTF_8), Cells.decode(at.value())));
+            }
         }
         row = rows.remove();
         line = lines.lineOf(rowsTaken++);

@@ -3,7 +3,8 @@ package almanac.readers.parse;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.Schema;
-import almanac.format.rows.RowFile;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         RangeRows rows = new RangeRows(schema, dialect, part, memory.chunkBytes());
-        return new Expanding<>(file.read(rows.asWritten(), Packing::new), rows, handlers, lanes);
+        return new Expanding<>(file.read(rows.asWritten(), Keeping::new), rows, handlers, lanes);
     }
 
     @Override
@@ -46,7 +47,7 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     }
 
     private record Expanding<T>(
-            RowParser.Reading<RowFile.Frames> written,
+            RowParser.Reading<List<byte[]>> written,
             RangeRows rows,
             Supplier<RowParser.Handler<T>> handlers,
             Lanes lanes)
@@ -78,17 +79,17 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
         }
     }
 
-    private static final class Packing implements RowParser.Handler<RowFile.Frames> {
-        private final RowFile.Packer packer = new RowFile.Packer();
+    private static final class Keeping implements RowParser.Handler<List<byte[]>> {
+        private final List<byte[]> batches = new ArrayList<>();
 
         @Override
         public void accept(byte[] records, int length, int rows) {
-            packer.addFrame(records, length, rows);
+            batches.add(Arrays.copyOf(records, length));
         }
 
         @Override
-        public RowFile.Frames finish() {
-            return packer.take();
+        public List<byte[]> finish() {
+            return batches;
         }
     }
 }

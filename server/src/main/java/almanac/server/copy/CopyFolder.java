@@ -10,9 +10,11 @@ import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Output;
+import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
-import almanac.format.rows.RowGroups;
+import almanac.format.rows.RowFile;
+import almanac.format.rows.Source;
 import almanac.server.compress.CompressingStore;
 import almanac.server.compress.Unpacker;
 import almanac.server.copy.Mappings.Offer;
@@ -22,8 +24,6 @@ import almanac.server.store.Trash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.SoftReference;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,10 +79,6 @@ public final class CopyFolder implements MappedFiles {
     private final Offers offers;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
-
-    /** Each thread's buffer for a whole row file, which it keeps only while the heap has room. */
-    private final ThreadLocal<SoftReference<byte @Nullable []>> packedRows =
-            ThreadLocal.withInitial(() -> new SoftReference<>(null));
 
     private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
 
@@ -140,25 +136,18 @@ public final class CopyFolder implements MappedFiles {
                             || ObjectNames.isDifference(nameOf(file))
                     ? Offer.COMPRESSED
                     : Offer.AS_IT_IS;
-            MemorySegment kept = mappings.mapIfSound(path, offer, file::verifyMapped);
-            return new KeyedFile(
-                    kept != null
-                            ? kept
-                            : fetch(file, path, route, transfer -> download(file, path, route, offer, transfer)));
+            return new KeyedFile(keptOrFetched(file, path, route, offer));
         });
     }
 
     @Override
-    public CompletableFuture<RowGroups> openRows(FileRef file, Route route, RowGroups.RowVisitor visitor) {
-        return load(nameOf(file), downloads.of(address(file).owner()), path -> {
-            MemorySegment kept = mappings.mapIfSound(path, Offer.NOTHING, bytes -> MadeFile.verify(path, bytes));
-            if (kept != null) {
-                return new RowGroups(file, MadeFile.content(kept));
-            }
-            MemorySegment fetched = fetch(file, path, route, transfer -> unpack(file, path, route, visitor, transfer));
-
-            return new RowGroups(file, MadeFile.content(fetched));
-        });
+    public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
+        return load(
+                nameOf(file),
+                downloads.of(address(file).owner()),
+                path -> RowFile.needsUpgrade(file)
+                        ? upgraded(file, hash, path)
+                        : keptOrFetched(file, path, route, Offer.AS_IT_IS));
     }
 
     @Override
@@ -365,33 +354,30 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
-    private MemorySegment unpack(FileRef file, Path path, Route route, RowGroups.RowVisitor visitor, Transfer transfer)
-            throws IOException {
-        byte[] bytes = bufferFor(file);
-
-        transfer.into((position, piece) -> piece.get(bytes, Math.toIntExact(position), piece.remaining()));
-
-        file.verify(MemorySegment.ofArray(bytes).asSlice(0, file.length()));
-        if (route.passedOn()) {
-            try (PackedFiles.Recording recording = packed.new Recording()) {
-                recording.accept(0, ByteBuffer.wrap(bytes, 0, file.length()));
-                recording.keep(nameOf(file));
-            }
-        }
-        return write(
-                path,
-                RowGroups.expectedBytes(file),
-                Offer.NOTHING,
-                output -> RowGroups.write(file, bytes, visitor, output));
+    private MemorySegment keptOrFetched(FileRef file, Path path, Route route, Offer offer) throws IOException {
+        MemorySegment kept = mappings.mapIfSound(path, offer, file::verifyMapped);
+        return kept != null ? kept : fetch(file, path, route, transfer -> download(file, path, route, offer, transfer));
     }
 
-    private byte[] bufferFor(FileRef file) {
-        byte[] bytes = packedRows.get().get();
-        if (bytes == null || bytes.length < file.length()) {
-            bytes = new byte[file.length() + file.length() / 16];
-            packedRows.set(new SoftReference<>(bytes));
-        }
-        return bytes;
+    /** Neighbours have it only upgraded, so it comes from the store. */
+    private MemorySegment upgraded(FileRef file, KeyHash hash, Path path) throws IOException {
+        MemorySegment kept = mappings.mapIfSound(path, Offer.NOTHING, bytes -> {
+            MadeFile.verify(path, bytes);
+            // The earlier release kept another form under this name.
+            RowFile.verifyCatalog(file, new Source.InMemory(MadeFile.content(bytes)));
+        });
+        return MadeFile.content(
+                kept != null
+                        ? kept
+                        : fetch(file, path, Route.STORE, transfer -> {
+                            byte[] stored = new byte[file.length()];
+                            transfer.into((position, piece) ->
+                                    piece.get(stored, Math.toIntExact(position), piece.remaining()));
+                            file.verify(MemorySegment.ofArray(stored));
+                            byte[] bytes = RowFile.upgrade(file, stored, hash);
+                            return write(
+                                    path, bytes.length, Offer.NOTHING, output -> output.write(bytes, bytes.length));
+                        }));
     }
 
     private MemorySegment write(Path path, long expectedBytes, Offer offer, Consumer<Output> content)

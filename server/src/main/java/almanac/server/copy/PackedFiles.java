@@ -2,7 +2,6 @@ package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
 import almanac.format.bytes.Address;
-import almanac.format.rows.RowFile;
 import almanac.server.compress.Unpacker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,9 +44,7 @@ final class PackedFiles {
         @Override
         public void accept(long position, ByteBuffer piece) {
             try {
-                if (position == 0
-                        && draft == null
-                        && (Unpacker.isCompressed(piece) || RowFile.startsWith(piece.get(piece.position())))) {
+                if (position == 0 && draft == null && Unpacker.isCompressed(piece)) {
                     draft = disk.create(path, usualBytes(), Address.Kind.BASE);
                 }
                 if (draft != null) {

@@ -1,8 +1,7 @@
-package almanac.format.rows;
+package almanac.format.legacy;
 
 /**
- * How the records of a {@link RowFile}'s frame are packed. Zstandard takes 75 ns for a short row, most of it in looking for
- * matches among digits. So short rows are taken apart into columns, the key first, and it gets only what is left as text.
+ * How the records of a {@link LegacyRowFile}'s frame are packed. Short rows are taken apart into columns, the key first.
  *
  * <pre>
  * frame       0, then one Zstandard frame of the records; or the number of rows and of columns, the columns, and 8 zeros

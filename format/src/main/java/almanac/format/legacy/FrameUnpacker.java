@@ -1,4 +1,4 @@
-package almanac.format.rows;
+package almanac.format.legacy;
 
 import almanac.format.bytes.LittleEndian;
 import almanac.format.bytes.Span;
@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Undoes {@link FramePacker}, for frames that have passed their check. One thread at a time. */
+/** Unpacks frames that have passed their check. One thread at a time. */
 final class FrameUnpacker implements AutoCloseable {
     /** A call to copy a cell costs about as much as so many words. */
     private static final int MOST_COPIED_WORDS = 3;
@@ -102,7 +102,7 @@ final class FrameUnpacker implements AutoCloseable {
 
     private void decompress(int packedBytes, byte[] target, int length) {
         if (zstd.decompressByteArray(target, 0, length, source, position, packedBytes) != length) {
-            throw RowFile.damage();
+            throw LegacyRowFile.damage();
         }
         position += packedBytes;
     }

@@ -1,0 +1,74 @@
+package almanac.format.bytes;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Reads and writes arrays eight bytes at a time, the lowest first. An array needs that much room after its last byte. */
+public final class Words {
+    public static final long ONES = 0x0101010101010101L;
+
+    private static final VarHandle SHORTS =
+            MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Words() {}
+
+    public static long get(byte[] bytes, int at) {
+        return (long) LittleEndian.LONGS.get(bytes, at);
+    }
+
+    public static void set(byte[] bytes, int at, long word) {
+        LittleEndian.LONGS.set(bytes, at, word);
+    }
+
+    public static int getInt(byte[] bytes, int at) {
+        return (int) LittleEndian.INTS.get(bytes, at);
+    }
+
+    public static void setInt(byte[] bytes, int at, int value) {
+        LittleEndian.INTS.set(bytes, at, value);
+    }
+
+    public static void setShort(byte[] bytes, int at, short value) {
+        SHORTS.set(bytes, at, value);
+    }
+
+    /** A mask of a word's first bytes: none for a count below 1, and all for one above 7. It has no branch. */
+    public static long firstBytes(int count) {
+        return (~(-1L << (count << 3)) | (7 - count) >> 31) & ~(count >> 31);
+    }
+
+    /** Quicker than the library's call for a few bytes. */
+    public static boolean areEqual(byte[] one, int at, byte[] other, int otherAt, int length) {
+        return length <= Long.BYTES
+                ? ((get(one, at) ^ get(other, otherAt)) & firstBytes(length)) == 0
+                : Arrays.equals(one, at, at + length, other, otherAt, otherAt + length);
+    }
+
+    /** At least 57 bits, from so many bits after an offset. */
+    public static long bitsFrom(byte[] bytes, int at, int bit) {
+        return get(bytes, at + (bit >>> 3)) >>> (bit & 7);
+    }
+
+    /** The bits that the numbers from 0 to {@code greatest} need. */
+    public static int width(long greatest) {
+        return Long.SIZE - Long.numberOfLeadingZeros(greatest);
+    }
+
+    /** The varint at an offset. It is in its shortest form, so its value tells its length. */
+    public static int number(byte[] bytes, int at) {
+        int value = bytes[at];
+        if (value >= 0) {
+            return value;
+        }
+        value &= 0x7f;
+        for (int shift = 7; ; shift += 7) {
+            byte next = bytes[++at];
+            value |= (next & 0x7f) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+}

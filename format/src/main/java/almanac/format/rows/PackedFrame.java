@@ -1,0 +1,21 @@
+package almanac.format.rows;
+
+import almanac.format.keyed.Records;
+import java.util.function.Consumer;
+
+/** A frame that isn't in a file yet. */
+public record PackedFrame(Frame frame, byte[] blocks) {
+    /** Hands over its records as they came, in a buffer that is used again. */
+    public void read(Consumer<Records> each) {
+        new FrameScan(open()).asSent(each);
+    }
+
+    /** Hands over at most so many of its records, as good as picked at random. */
+    public void sample(int rows, Consumer<Records> each) {
+        new FrameScan(open()).asStored(0, Math.min(rows, frame.rows()), each);
+    }
+
+    private OpenFrame open() {
+        return new OpenFrame(frame, Source.of(blocks), 0);
+    }
+}

@@ -1,0 +1,128 @@
+package almanac.format.rows;
+
+/** Finds keys' first rows through an index, whether that is in memory or on a disk. One thread at a time. */
+public final class RowSearch {
+    private static final int NONE = -1;
+
+    private final OpenRows rows;
+    private final IndexLayout layout;
+    private final Source[] index;
+    private final Checks checks = new Checks();
+    private final FrameReader reader = new FrameReader(0);
+    private final UnpackedRow row = new UnpackedRow();
+    private final byte[] line = new byte[IndexLayout.LINE_BYTES + Long.BYTES];
+
+    /** For each expected key, where the first row is that may be its own: the frame, or {@link #NONE}, and the offset. */
+    private final int[] frames;
+
+    private final int[] offsets;
+
+    /** Of the row that was read last. */
+    private int frame;
+
+    private int offset;
+    private int nextOffset;
+
+    /** Stored only so that the compiler keeps the loads. */
+    @SuppressWarnings("unused")
+    private int loaded;
+
+    RowSearch(OpenRows rows, IndexLayout layout, Source[] index, int mostKeys) {
+        this.rows = rows;
+        this.layout = layout;
+        this.index = index;
+        frames = new int[mostKeys];
+        offsets = new int[mostKeys];
+    }
+
+    /**
+     * Gets ready for the keys with these hashes, which are then numbered from 0. It goes over them in passes, so that the waits
+     * of different keys overlap.
+     */
+    public void expect(long[] hashes, int from, int to) {
+        int sum = 0;
+        for (int key = from; key < to; key++) {
+            // With the next line, in which a full one goes on.
+            int first = Math.min(layout.line(hashes[key]), layout.lines - 2);
+            sum += index[layout.partition(hashes[key])].expect(
+                    (long) first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+        }
+        for (int key = 0; key < to - from; key++) {
+            long position = candidate(hashes[from + key], 0);
+            frames[key] = position == NONE ? NONE : rows.frameOf(position);
+            offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
+        }
+        for (int key = 0; key < to - from; key++) {
+            if (frames[key] != NONE) {
+                OpenFrame in = rows.frame(frames[key]);
+                sum += in.expect(
+                        offsets[key],
+                        Math.min(
+                                in.frame().rowBytes(), offsets[key] + in.frame().longestRow()));
+            }
+        }
+        loaded += sum;
+    }
+
+    /** As {@link #find}, for the expected key with that number. */
+    public boolean findExpected(int key, long hash, byte[] keys, int from, int to) {
+        return frames[key] != NONE
+                && (read(frames[key], offsets[key]).hasKey(keys, from, to) || find(hash, keys, from, to, 1));
+    }
+
+    /** Whether there is a {@link #row} with the key. */
+    public boolean find(long hash, byte[] keys, int from, int to) {
+        return find(hash, keys, from, to, 0);
+    }
+
+    /** The row that was found last. */
+    public UnpackedRow row() {
+        return row;
+    }
+
+    /** Its number. */
+    public long number() {
+        return rows.firstRowOfFrame(frame) + reader.rowAt(rows.frame(frame), offset);
+    }
+
+    /** Sets a cursor on it. */
+    public void place(StripeCursor cursor) {
+        cursor.set(rows.frame(frame), number(), nextOffset);
+    }
+
+    private boolean find(long hash, byte[] keys, int from, int to, int misled) {
+        for (long position = candidate(hash, misled); position != NONE; position = candidate(hash, ++misled)) {
+            int in = rows.frameOf(position);
+            if (read(in, rows.offsetOf(position, in)).hasKey(keys, from, to)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private UnpackedRow read(int inFrame, int atOffset) {
+        OpenFrame in = rows.frame(inFrame);
+        frame = inFrame;
+        offset = atOffset;
+        nextOffset = reader.read(in, atOffset, in.frame().codec().fields(), row.cleared());
+        return row;
+    }
+
+    /** The position that the index has for a hash after so many others. */
+    private long candidate(long hash, int skipped) {
+        int partition = layout.partition(hash);
+        for (int number = layout.line(hash); ; number = layout.after(number)) {
+            index[partition].copy((long) number * IndexLayout.LINE_BYTES, line, 0, IndexLayout.LINE_BYTES);
+            checks.verify(line, 0, IndexLayout.CHECKED_BYTES, layout.salt(partition), number);
+            for (int same = layout.matches(line, 0, hash); same != 0; same &= same - 1) {
+                long position = layout.positionIn(line, 0, Integer.numberOfTrailingZeros(same), hash);
+                if (position >= 0 && skipped-- == 0) {
+                    return position;
+                }
+            }
+            if (!layout.isFull(line, 0)) {
+                return NONE;
+            }
+        }
+    }
+}

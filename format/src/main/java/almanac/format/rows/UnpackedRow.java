@@ -1,0 +1,71 @@
+package almanac.format.rows;
+
+import almanac.format.bytes.Buffer;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
+import almanac.format.bytes.Words;
+import almanac.format.codec.Chunk;
+import almanac.format.keyed.Found;
+import java.util.Arrays;
+
+/** Room for one row: its key and then its cells, each with its length. One thread at a time. */
+public final class UnpackedRow {
+    private final Buffer fields = new Buffer(64);
+
+    public byte[] key() {
+        int cells = cellsStart();
+        return Arrays.copyOfRange(fields.bytes, cells - Words.number(fields.bytes, 0), cells);
+    }
+
+    /** In their stored form. */
+    public byte[] cells() {
+        return Arrays.copyOfRange(fields.bytes, cellsStart(), fields.size);
+    }
+
+    /** Copies its cells behind what has been found, and returns their span there. */
+    public long copyCells(Found found) {
+        int cells = cellsStart();
+        int length = fields.size - cells;
+        System.arraycopy(fields.bytes, cells, found.reserve(found.size() + length), found.size(), length);
+        return Span.of(found.size(), length);
+    }
+
+    public boolean hasKey(byte[] keys, int from, int to) {
+        int cells = cellsStart();
+        return Arrays.equals(fields.bytes, cells - Words.number(fields.bytes, 0), cells, keys, from, to);
+    }
+
+    /** Whether that row has the same key and cells. It has as many. */
+    public boolean isLike(Chunk chunk, int row) {
+        byte[] own = fields.bytes;
+        int[] bounds = chunk.bounds();
+        for (int at = 0, bound = 2 * row * chunk.fields(); at < fields.size; bound += 2) {
+            int length = Words.number(own, at);
+            at += Encoder.numberBytes(length);
+            if (length != bounds[bound + 1] - bounds[bound]
+                    || !Words.areEqual(own, at, chunk.text(), bounds[bound], length)) {
+                return false;
+            }
+            at += length;
+        }
+        return true;
+    }
+
+    boolean isLike(UnpackedRow other) {
+        return Arrays.equals(fields.bytes, 0, fields.size, other.fields.bytes, 0, other.fields.size);
+    }
+
+    boolean hasKeyOf(UnpackedRow other) {
+        return Arrays.equals(fields.bytes, 0, cellsStart(), other.fields.bytes, 0, other.cellsStart());
+    }
+
+    Buffer cleared() {
+        fields.size = 0;
+        return fields;
+    }
+
+    private int cellsStart() {
+        int keyBytes = Words.number(fields.bytes, 0);
+        return Encoder.numberBytes(keyBytes) + keyBytes;
+    }
+}
