@@ -19,7 +19,8 @@ record Aging(Dataset dataset, int count) {
 
     /** Sends them all. Nothing else may write to the table or read it meanwhile. */
     void carryOut(HttpNodes committers, TableModel model) throws InterruptedException {
-        int perBatch = Math.min(Limits.EDITS_PER_BATCH, BATCH_BYTES / (3 * Row.lineBytes(dataset.columns(HOT))));
+        int perBatch = Math.min(
+                Limits.EDITS_PER_BATCH, BATCH_BYTES / (3 * dataset.text(HOT).meanLineBytes()));
         Parallel.forEach(Math.ceilDiv(count, perBatch), BATCHES_AT_ONCE, batch -> {
             String body = IntStream.range(batch * perBatch, Math.min(count, (batch + 1) * perBatch))
                     .mapToObj(number -> json(number * stride()))
@@ -60,10 +61,10 @@ record Aging(Dataset dataset, int count) {
 
     private String json(int key) {
         long row = row(key);
-        String head = "{\"key\":\"" + dataset.sku(key) + "\",\"op\":";
+        String head = "{\"key\":\"" + dataset.key(HOT, key) + "\",\"op\":";
         return row == Row.ABSENT
                 ? head + "\"delete\"}"
                 : head + (mask(key) == KeyHistory.WHOLE_ROW ? "\"put\"" : "\"patch\"") + ",\"row\":"
-                        + Row.json(row, mask(key), dataset.columns(HOT)) + "}";
+                        + dataset.text(HOT).json(dataset.sku(key), row, mask(key)) + "}";
     }
 }

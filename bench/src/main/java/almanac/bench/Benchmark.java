@@ -41,7 +41,7 @@ abstract class Benchmark implements Callable<Integer> {
     public final Integer call() throws IOException, InterruptedException {
         require(data.rows <= Dataset.MOST_ROWS, "--rows can be 1000M at most");
         require(
-                data.wideColumns <= Limits.COLUMNS - Row.NARROW_COLUMNS,
+                data.wideColumns <= Limits.COLUMNS - Row.NARROW_COLUMNS - data.style.notes,
                 "--wide-columns is more than a table can have");
         long ways = Stream.of(data.curl, data.cli, data.client, data.parts > 0 || data.paceSeconds > 0)
                 .filter(chosen -> chosen)

@@ -43,6 +43,7 @@ final class BulkUpload {
 
     private final CsvFile csv;
     private final Path path;
+    private final long fileBytes;
     private final List<HttpNode> senders;
     private final Findings findings;
     private final int paceSeconds;
@@ -51,7 +52,8 @@ final class BulkUpload {
     private volatile long lastByteNanos;
 
     /** The senders are threads' connections to one node. With a pace of 0 the file goes at full speed. */
-    BulkUpload(CsvFile csv, Path path, List<HttpNode> senders, Findings findings, int paceSeconds) {
+    BulkUpload(CsvFile csv, Path path, List<HttpNode> senders, Findings findings, int paceSeconds) throws IOException {
+        this.fileBytes = Files.size(path);
         this.csv = csv;
         this.path = path;
         this.senders = senders;
@@ -59,8 +61,8 @@ final class BulkUpload {
         this.paceSeconds = paceSeconds;
     }
 
-    long fileBytes() throws IOException {
-        return Files.size(path);
+    long fileBytes() {
+        return fileBytes;
     }
 
     long startNanos() {
@@ -72,7 +74,13 @@ final class BulkUpload {
     }
 
     Reply inOneRequest(String idempotencyKey) throws InterruptedException {
-        return send(senders.getFirst(), HttpMethod.POST, table() + "/replace", idempotencyKey, 0, csv.rows());
+        return send(
+                senders.getFirst(),
+                HttpMethod.POST,
+                table() + "/replace",
+                idempotencyKey,
+                csv.header().length,
+                fileBytes);
     }
 
     /** Curl doesn't tell when its last byte left, so that counts as the moment of the reply. */
@@ -158,10 +166,18 @@ final class BulkUpload {
                         HttpMethod.PUT,
                         upload + "/parts/" + (part + 1),
                         null,
-                        (long) csv.rows() * part / parts,
-                        (long) csv.rows() * (part + 1) / parts));
+                        startOf(part, parts),
+                        startOf(part + 1, parts)));
         return control.call(Request.json(HttpMethod.POST, upload + "/commit", null, "{\"parts\":" + parts + "}")
                 .within(TIMEOUT_SECONDS));
+    }
+
+    /** The start of the first line at or after that share of the rows' bytes. */
+    private long startOf(int part, int parts) {
+        int header = csv.header().length;
+        long before = header + (fileBytes - header) * part / parts - 1;
+        int bytes = (int) Math.min(csv.dataset().text(csv.table()).mostLineBytes(), fileBytes - before);
+        return before + read(before, bytes).toString(US_ASCII).indexOf('\n') + 1;
     }
 
     private String table() {
@@ -169,17 +185,12 @@ final class BulkUpload {
     }
 
     private Reply send(
-            HttpNode sender,
-            HttpMethod method,
-            String target,
-            @Nullable String idempotencyKey,
-            long fromRow,
-            long toRow)
+            HttpNode sender, HttpMethod method, String target, @Nullable String idempotencyKey, long from, long to)
             throws InterruptedException {
         Request head =
                 new Request(method, target, idempotencyKey, Request.CSV, csv.header(), TIMEOUT_SECONDS + paceSeconds);
         for (int attempt = 1; ; attempt++) {
-            Reply reply = attempt(sender, head, csv.offset(fromRow), csv.offset(toRow));
+            Reply reply = attempt(sender, head, from, to);
             if (!reply.isOpen() || attempt == ATTEMPTS) {
                 return reply.requireSuccess(head);
             }
@@ -240,7 +251,7 @@ final class BulkUpload {
         if (paceSeconds == 0) {
             return remainingBytes;
         }
-        double bytesPerSecond = (double) csv.offset(csv.rows()) / paceSeconds;
+        double bytesPerSecond = (double) fileBytes / paceSeconds;
         long bytes = Math.clamp((long) bytesPerSecond / PACED_SLICES_PER_SECOND, 1, remainingBytes);
         long dueNanos = startNanos + (long) (pacedBytes.addAndGet(bytes) / bytesPerSecond * 1e9);
         Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));

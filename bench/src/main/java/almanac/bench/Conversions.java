@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -35,12 +35,9 @@ final class Conversions {
                 byte[][] chunks = new byte[Math.min(threads, Math.ceilDiv(csv.rows() - from, chunkRows))][];
                 Parallel.forEach(chunks.length, threads, chunk -> {
                     int first = from + chunk * chunkRows;
-                    List<List<String>> rows = new String(
-                                    csv.lines(first, Math.min(chunkRows, csv.rows() - first)), US_ASCII)
-                            .lines()
-                            .map(line -> Arrays.asList(line.split(",")))
-                            .toList();
-                    chunks[chunk] = isParquet ? pages(schema, rows) : jsonLines(names, rows);
+                    List<List<String>> rows = new ArrayList<>();
+                    csv.forEachKey(first, Math.min(chunkRows, csv.rows() - first), key -> rows.add(csv.cells(key)));
+                    chunks[chunk] = isParquet ? pages(schema, rows) : jsonLines(rows);
                 });
                 for (byte[] chunk : chunks) {
                     out.write(isParquet ? parquet.add(chunk) : chunk);
@@ -57,18 +54,9 @@ final class Conversions {
                 rows.stream().map(row -> Cells.encode(schema.cellsOf(row))).toList());
     }
 
-    /** The cells need no escapes. */
-    private static byte[] jsonLines(List<String> names, List<List<String>> rows) {
+    private static byte[] jsonLines(List<List<String>> rows) {
         StringBuilder text = new StringBuilder();
-        for (List<String> row : rows) {
-            for (int column = 0; column < row.size(); column++) {
-                text.append(column == 0 ? "{\"" : "\",\"")
-                        .append(names.get(column))
-                        .append("\":\"")
-                        .append(row.get(column));
-            }
-            text.append("\"}\n");
-        }
+        rows.forEach(row -> text.append(RowText.json(row, 0, row.size())).append('\n'));
         return text.toString().getBytes(US_ASCII);
     }
 }

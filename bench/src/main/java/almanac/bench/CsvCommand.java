@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,6 +28,12 @@ final class CsvCommand implements Callable<Integer> {
 
     @Option(names = "--seed", paramLabel = "N", required = true, description = "Decides the keys and values.")
     long seed;
+
+    @Option(
+            names = "--row-style",
+            paramLabel = "STYLE",
+            description = "What its keys and cells look like: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    RowStyle style = RowStyle.DIGITS;
 
     @Mixin
     NightOptions changes = new NightOptions();
@@ -55,9 +62,14 @@ final class CsvCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (shape != null && style != RowStyle.DIGITS) {
+            throw new ParameterException(spec.commandLine(), "--shape takes no --row-style");
+        }
         Nights nights = changes.nights(night, rows, spec.commandLine());
-        Dataset dataset =
-                new Dataset(seed, "bench", Dataset.Shape.oneTable(rows, 0).with(nights));
+        Dataset dataset = new Dataset(
+                seed,
+                "bench",
+                Dataset.Shape.oneTable(rows, RowText.of(style, 0)).with(nights));
         int number = nights == null ? 0 : night;
         if (shape == null) {
             new CsvFile(dataset, Dataset.HOT, number)

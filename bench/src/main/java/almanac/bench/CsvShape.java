@@ -58,7 +58,7 @@ enum CsvShape {
             for (int line = 0; line < dataset.rows(HOT); line++) {
                 int key = dataset.keyAt(HOT, file, line);
                 long row = dataset.fileRow(HOT, key, file);
-                String cells = Row.cell(row, Row.PRICE_COLUMN) + "," + Row.cell(row, Row.TEAM_COLUMN);
+                String cells = Row.narrowCells(row);
                 out.append(line(dataset.sku(key), cells, key)).append('\n');
             }
         }

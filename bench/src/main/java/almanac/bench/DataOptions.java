@@ -21,6 +21,12 @@ final class DataOptions {
             description = "Further columns in it, each adding 25 bytes to a row of 27. Default: ${DEFAULT-VALUE}.")
     int wideColumns;
 
+    @Option(
+            names = "--row-style",
+            paramLabel = "STYLE",
+            description = "What its keys and cells look like: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    RowStyle style = RowStyle.DIGITS;
+
     @Option(names = "--seed", paramLabel = "N", description = "Decides all data. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
 
@@ -75,5 +81,9 @@ final class DataOptions {
 
     DataOptions(int rows) {
         this.rows = rows;
+    }
+
+    RowText text() {
+        return RowText.of(style, wideColumns);
     }
 }

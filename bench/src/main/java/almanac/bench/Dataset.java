@@ -27,19 +27,19 @@ final class Dataset {
             int tables,
             int replacedTables,
             int replacedRows,
-            int wideColumns,
+            RowText text,
             long otherRows,
             @Nullable Nights nights) {
-        Shape(int tenants, int tables, int replacedTables, int replacedRows, int wideColumns, long otherRows) {
-            this(tenants, tables, replacedTables, replacedRows, wideColumns, otherRows, null);
+        Shape(int tenants, int tables, int replacedTables, int replacedRows, RowText text, long otherRows) {
+            this(tenants, tables, replacedTables, replacedRows, text, otherRows, null);
         }
 
         Shape with(@Nullable Nights hotFiles) {
-            return new Shape(tenants, tables, replacedTables, replacedRows, wideColumns, otherRows, hotFiles);
+            return new Shape(tenants, tables, replacedTables, replacedRows, text, otherRows, hotFiles);
         }
 
-        static Shape oneTable(int rows, int wideColumns) {
-            return new Shape(1, 1, 1, rows, wideColumns, 0);
+        static Shape oneTable(int rows, RowText text) {
+            return new Shape(1, 1, 1, rows, text, 0);
         }
     }
 
@@ -111,7 +111,15 @@ final class Dataset {
     }
 
     int columns(int table) {
-        return Row.NARROW_COLUMNS + (isReplaced(table) ? shape.wideColumns() : 0);
+        return text(table).columns();
+    }
+
+    RowText text(int table) {
+        return isReplaced(table) ? shape.text() : RowText.NARROW;
+    }
+
+    String key(int table, int key) {
+        return text(table).key(sku(key));
     }
 
     /** The file that a table's upload of that number sends, counted from 0. */
@@ -194,7 +202,7 @@ final class Dataset {
                 : Row.changed(firstRow(HOT, key), Nights.churns(slot) ? 0 : changes);
     }
 
-    /** The key's text, as a number of 12 digits. They are sparse, and differ for all keys. */
+    /** The number of 12 digits that the key's text is made from. They are sparse, and differ for all keys. */
     long sku(int key) {
         return 100_000_000_000L + (firstSku + (key >>> 16) * SKU_LEAP + (key & 0xFFFF) * SKU_STEP) % SKUS;
     }

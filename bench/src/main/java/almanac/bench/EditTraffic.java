@@ -106,7 +106,7 @@ final class EditTraffic {
     }
 
     private Request request(Edit edit) {
-        String path = run.dataset.path(edit.table()) + "/rows/" + run.dataset.sku(edit.key());
+        String path = run.dataset.path(edit.table()) + "/rows/" + run.dataset.key(edit.table(), edit.key());
         String idempotencyKey = new UUID(random.nextLong(), random.nextLong()).toString();
         if (edit.row() == Row.ABSENT) {
             return Request.json(HttpMethod.DELETE, path, idempotencyKey, "");
@@ -116,7 +116,7 @@ final class EditTraffic {
                 whole ? HttpMethod.PUT : HttpMethod.PATCH,
                 path,
                 idempotencyKey,
-                Row.json(edit.row(), edit.mask(), run.dataset.columns(edit.table())));
+                run.dataset.text(edit.table()).json(run.dataset.sku(edit.key()), edit.row(), edit.mask()));
     }
 
     private void committed(Edit edit, Request request, long version) {

@@ -11,7 +11,7 @@ final class HttpLink implements Link {
     private final HttpNode node;
     private final Dataset dataset;
     private final Checker checker;
-    private final Row.Parser parser = new Row.Parser();
+    private final RowText.Parser parser = new RowText.Parser();
 
     HttpLink(HttpNode node, Dataset dataset, Checker checker) {
         this.node = node;
@@ -28,13 +28,16 @@ final class HttpLink implements Link {
         String table = dataset.path(lookup.table());
         int[] keys = lookup.keys();
         if (keys.length == 1) {
-            String path = table + "/rows/" + dataset.sku(keys[0]) + "?min_version=" + lookup.minVersion();
+            String path =
+                    table + "/rows/" + dataset.key(lookup.table(), keys[0]) + "?min_version=" + lookup.minVersion();
             return Request.json(HttpMethod.GET, path, null, "");
         }
         StringBuilder body = new StringBuilder(40 + 15 * keys.length);
         body.append("{\"min_version\":").append(lookup.minVersion()).append(",\"keys\":[");
         for (int i = 0; i < keys.length; i++) {
-            body.append(i == 0 ? "\"" : ",\"").append(dataset.sku(keys[i])).append('"');
+            body.append(i == 0 ? "\"" : ",\"")
+                    .append(dataset.key(lookup.table(), keys[i]))
+                    .append('"');
         }
         return Request.json(
                 HttpMethod.POST, table + "/lookup", null, body.append("]}").toString());
@@ -63,11 +66,11 @@ final class HttpLink implements Link {
     }
 
     private long parse(int table, int key, JsonNode row) {
-        parser.start(dataset.sku(key));
+        parser.start(dataset, table, key);
         for (int column = 0; column < row.size(); column++) {
             byte[] cell = row.path(Row.columnName(column)).asString("").getBytes(UTF_8);
             parser.cell(cell, 0, cell.length);
         }
-        return parser.finish(dataset.columns(table));
+        return parser.finish();
     }
 }

@@ -52,7 +52,7 @@ final class KeysBenchmark extends Benchmark {
     @Override
     Dataset.Shape plan() {
         require(data.rows <= MOST_ROWS, "--rows can be 20M at most");
-        return Dataset.Shape.oneTable(1, 0);
+        return Dataset.Shape.oneTable(1, RowText.NARROW);
     }
 
     @Override

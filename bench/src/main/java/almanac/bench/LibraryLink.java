@@ -28,7 +28,7 @@ final class LibraryLink implements Link {
     private final Lookups library;
     private final Dataset dataset;
     private final Checker checker;
-    private final Row.Parser parser = new Row.Parser();
+    private final RowText.Parser parser = new RowText.Parser();
     /** By table. The client promises never to go back, whichever copy answers. */
     private final long[] seenVersions;
 
@@ -63,7 +63,7 @@ final class LibraryLink implements Link {
         Query query = new Query(
                 TableName.parse(dataset.name(table)),
                 Arrays.stream(lookup.keys())
-                        .mapToObj(key -> Long.toString(dataset.sku(key)))
+                        .mapToObj(key -> dataset.key(table, key))
                         .toList(),
                 lookup.minVersion());
         library.getAsync(query)
@@ -87,12 +87,12 @@ final class LibraryLink implements Link {
     }
 
     private long parse(Lookup lookup, Rows answer, int index) {
-        parser.start(dataset.sku(lookup.keys()[index]));
+        parser.start(dataset, lookup.table(), lookup.keys()[index]);
         for (int column = 0; column < answer.columns().size(); column++) {
             byte[] cell = requireNonNullElse(answer.value(index, column), "").getBytes(UTF_8);
             parser.cell(cell, 0, cell.length);
         }
-        return parser.finish(dataset.columns(lookup.table()));
+        return parser.finish();
     }
 
     private static String codeOf(Throwable failure) {

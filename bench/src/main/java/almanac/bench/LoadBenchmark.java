@@ -18,7 +18,7 @@ final class LoadBenchmark extends Benchmark {
 
     @Override
     Dataset.Shape plan() {
-        return Dataset.Shape.oneTable(data.rows, data.wideColumns);
+        return Dataset.Shape.oneTable(data.rows, data.text());
     }
 
     @Override

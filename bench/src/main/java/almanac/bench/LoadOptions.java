@@ -132,7 +132,7 @@ final class LoadOptions {
     Dataset.Shape shape(DataOptions data, int replacedTables) {
         int all = Math.max(tables, replacedTables);
         long rest = otherRows == null ? 100L * (all - replacedTables) : otherRows;
-        return new Dataset.Shape(tenants, all, replacedTables, data.rows, data.wideColumns, rest);
+        return new Dataset.Shape(tenants, all, replacedTables, data.rows, data.text(), rest);
     }
 
     Reader.Protocol protocol() {

@@ -92,7 +92,7 @@ final class LookupsBenchmark extends Benchmark {
 
     @Override
     Dataset.Shape plan() {
-        return Dataset.Shape.oneTable(data.rows, data.wideColumns);
+        return Dataset.Shape.oneTable(data.rows, data.text());
     }
 
     @Override

@@ -28,7 +28,7 @@ final class RespLink implements Link {
     private final Credentials credentials;
     private final Model model;
     private final Checker checker;
-    private final byte[] digits = new byte[20];
+    private final byte[] scratch = new byte[RowStyle.MOST_CELL_BYTES];
     private @Nullable Connection connection;
 
     RespLink(EventLoop loop, InetSocketAddress address, Credentials credentials, Model model, Checker checker) {
@@ -89,9 +89,10 @@ final class RespLink implements Link {
             header('*', 3 + lookup.keys().length);
             bulk(LOOKUP);
             bulk(model.nameBytes(lookup.table()));
-            bulk(digits, Row.writeDigits(lookup.minVersion(), digitCount(lookup.minVersion()), digits, 0));
+            bulk(scratch, Row.writeDigits(lookup.minVersion(), Row.digitCount(lookup.minVersion()), scratch, 0));
+            RowStyle style = model.dataset.text(lookup.table()).style();
             for (int key : lookup.keys()) {
-                bulk(digits, Row.writeDigits(model.dataset.sku(key), Row.KEY_BYTES, digits, 0));
+                bulk(scratch, style.writeKey(model.dataset.sku(key), scratch, 0));
             }
         }
 
@@ -144,7 +145,7 @@ final class RespLink implements Link {
         private void header(char type, int number) {
             makeRoom(16);
             unsent[unsentBytes] = (byte) type;
-            endLine(Row.writeDigits(number, digitCount(number), unsent, unsentBytes + 1));
+            endLine(Row.writeDigits(number, Row.digitCount(number), unsent, unsentBytes + 1));
         }
 
         private void endLine(int at) {
@@ -158,13 +159,5 @@ final class RespLink implements Link {
                 unsent = Arrays.copyOf(unsent, 2 * (unsentBytes + bytes));
             }
         }
-    }
-
-    private static int digitCount(long number) {
-        int count = 1;
-        for (long rest = number; rest >= 10; rest /= 10) {
-            count++;
-        }
-        return count;
     }
 }

@@ -22,7 +22,7 @@ final class RespReplies {
     private static final int MOST_BYTES = 64 << 20;
 
     private final Dataset dataset;
-    private final Row.Parser parser = new Row.Parser();
+    private final RowText.Parser parser = new RowText.Parser();
     private final byte[][] columnNames;
     private byte[] bytes = new byte[16 << 10];
     private int start;
@@ -106,11 +106,11 @@ final class RespReplies {
             rows = new long[keys.length];
         }
         for (int i = 0; i < keys.length; i++) {
-            rows[i] = row(keys[i], columns);
+            rows[i] = row(lookup.table(), keys[i]);
         }
     }
 
-    private long row(int key, int columns) throws Incomplete {
+    private long row(int table, int key) throws Incomplete {
         if (peek() == '$') {
             require(number('$') == -1, "nil or an array");
             return Row.ABSENT;
@@ -119,12 +119,12 @@ final class RespReplies {
         if (cells == -1) {
             return Row.ABSENT;
         }
-        parser.start(dataset.sku(key));
+        parser.start(dataset, table, key);
         for (long cell = 0; cell < cells; cell++) {
             int from = bulk();
             parser.cell(bytes, from, position - 2 - from);
         }
-        return parser.finish(columns);
+        return parser.finish();
     }
 
     /** Steps over a bulk string, and returns where its text starts. */

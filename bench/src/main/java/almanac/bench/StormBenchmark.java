@@ -35,7 +35,7 @@ final class StormBenchmark extends UnderLoad {
 
     @Override
     Dataset.Shape plan() {
-        long bytes = (long) uploads * data.rows * Row.lineBytes(Row.NARROW_COLUMNS + data.wideColumns);
+        long bytes = (long) uploads * data.rows * data.text().meanLineBytes();
         require(bytes <= 2_000_000_000, "a storm's files are held in memory, 2 GB at most; lower --uploads or --rows");
         require(data.parts == 0 && data.paceSeconds == 0, "a storm takes neither --parts nor --pace");
         return super.plan();

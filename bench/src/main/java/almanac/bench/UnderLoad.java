@@ -112,7 +112,7 @@ abstract class UnderLoad extends Benchmark {
                 run.dataset.tableCount(),
                 secondsSince(startNanos),
                 data.rows,
-                Row.lineBytes(run.dataset.columns(Dataset.HOT)),
+                data.text().meanLineBytes(),
                 run.placement.copiesOf(Dataset.HOT).length);
         prepare(run, report);
         report.errors("in the set-up", run.model.findings);

@@ -13,7 +13,7 @@ class CheckerTest {
     private static final int KEY = 500;
     private static final long EDITED = Row.of(12345, false);
 
-    private final Dataset dataset = new Dataset(1, "test", new Dataset.Shape(1, 1, 1, 1000, 0, 0));
+    private final Dataset dataset = new Dataset(1, "test", new Dataset.Shape(1, 1, 1, 1000, RowText.NARROW, 0));
     private final Model model = new Model(dataset, List.of("serve-1", "serve-2"));
     private final TableModel table = model.table(HOT);
     private final Checker checker = new Checker(model);

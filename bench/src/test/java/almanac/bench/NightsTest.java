@@ -53,7 +53,10 @@ class NightsTest {
     }
 
     private static Dataset dataset(double changed, boolean shuffled) {
-        return new Dataset(5, "test", Dataset.Shape.oneTable(ROWS, 1).with(new Nights(changed, shuffled, 25)));
+        return new Dataset(
+                5,
+                "test",
+                Dataset.Shape.oneTable(ROWS, RowText.of(RowStyle.DIGITS, 1)).with(new Nights(changed, shuffled, 25)));
     }
 
     private static List<String> lines(Dataset dataset, int night) {

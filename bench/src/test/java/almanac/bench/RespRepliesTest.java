@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class RespRepliesTest {
-    private final Dataset dataset = new Dataset(3, "test", new Dataset.Shape(1, 1, 1, 10, 2, 0));
+    private final Dataset dataset =
+            new Dataset(3, "test", new Dataset.Shape(1, 1, 1, 10, RowText.of(RowStyle.DIGITS, 2), 0));
     private final List<String> lines =
             new String(new CsvFile(dataset, HOT, 0).bytes(), ISO_8859_1).lines().toList();
     private final Lookup lookup = new Lookup(HOT, 0, new int[] {4, 99}, 0, 0, _ -> {});

@@ -25,7 +25,7 @@ class TableModelTest {
     private static final Map<String, Long> COLUMNS = Map.of("price", Row.PRICE, "team", Row.TEAM, "notes", Row.NOTES);
     private static final long SETTLE_MILLIS = 12 * 3_600_000L;
 
-    private static final Dataset.Shape SHAPE = new Dataset.Shape(1, 1, 1, ROWS, 1, 0);
+    private static final Dataset.Shape SHAPE = new Dataset.Shape(1, 1, 1, ROWS, RowText.of(RowStyle.DIGITS, 1), 0);
 
     private Dataset dataset = new Dataset(7, "test", SHAPE);
     private final Findings findings = new Findings();
