@@ -179,6 +179,7 @@ class CommandsTest {
 
         almanac.ok("table drop acme/past");
         almanac.run("status acme/past").expect(Exit.NOT_FOUND);
+        assertThat(almanac.ok("tables acme --dropped").out()).contains("past");
         almanac.ok("restore acme/past " + good);
         assertThat(almanac.ok("export acme/past").out().lines()).containsExactlyInAnyOrder("sku,price", "a,1", "b,2");
         assertThat(almanac.ok("tables acme").out()).contains("past");

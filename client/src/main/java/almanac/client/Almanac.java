@@ -90,6 +90,16 @@ public final class Almanac implements AutoCloseable {
         });
     }
 
+    /** Each can be restored while its history lasts. */
+    public Page<TableSummary> droppedTables(String tenant, Paging paging) {
+        return Page.read(
+                transport,
+                () -> Call.get(Call.tenantPath(tenant) + "/tables").option("dropped", true),
+                paging,
+                "tables",
+                TableSummary::new);
+    }
+
     /** Opens the fast path for lookups. If the cluster is down, this returns within a second and connects later. */
     public Lookups openLookups() {
         return openLookups(LookupOptions.DEFAULT);

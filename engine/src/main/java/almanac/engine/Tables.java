@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.copy.Census;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
@@ -39,11 +40,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, edits, describes and drops tables. For tasks only, unless a method says otherwise. */
 public final class Tables {
+    /** Each takes a read of the store. */
+    private static final int DROPPED_PER_PAGE = 100;
+
     private static final long ASK_MILLIS = 1000;
 
     private static final int MAX_COPIES = 1000;
@@ -146,9 +151,36 @@ public final class Tables {
     }
 
     public Page<Listed> list(String tenant, @Nullable String cursor, int limit) {
+        return list(tenant, cursor, limit, pointer -> pointer.get().exists());
+    }
+
+    /** Only the settings in its base tell a dropped table from one of an earlier tenant of that name. */
+    public Page<Listed> listDropped(String tenant, @Nullable String cursor, int limit) {
+        return list(
+                tenant,
+                cursor,
+                Math.min(limit, DROPPED_PER_PAGE),
+                pointer -> !pointer.get().exists()
+                        && pointer.get().version() > 0
+                        && isDropped(TableName.parse(pointer.name())));
+    }
+
+    private boolean isDropped(TableName name) {
+        try {
+            return node.table(name).base().content() instanceof Base.Dropped(byte[] settings) && settings.length > 0;
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.TABLE_DAMAGED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private Page<Listed> list(
+            String tenant, @Nullable String cursor, int limit, Predicate<Versioned<Pointer>> isWanted) {
         node.catalog().sync();
         Stream<Listed> tables = node.catalog().stream(Pointer.FAMILY, tenant + "/", cursor == null ? "" : cursor)
-                .filter(pointer -> pointer.get().exists())
+                .filter(isWanted)
                 .map(pointer -> new Listed(
                         pointer.name().substring(tenant.length() + 1),
                         pointer.get().version()));

@@ -46,12 +46,18 @@ public final class TableCommands {
         @Parameters(paramLabel = "TENANT", description = "The tenant.")
         String tenant = "";
 
+        @Option(names = "--dropped", description = "List the dropped tables instead.")
+        boolean dropped;
+
         @Mixin
         Listing listing = new Listing();
 
         @Override
         protected Exit run(Almanac almanac) {
-            return listing.print(output, "tables", paging -> almanac.tables(tenant, paging));
+            return listing.print(
+                    output,
+                    "tables",
+                    paging -> dropped ? almanac.droppedTables(tenant, paging) : almanac.tables(tenant, paging));
         }
     }
 

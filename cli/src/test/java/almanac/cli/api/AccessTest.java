@@ -184,6 +184,25 @@ class AccessTest extends ApiContract {
     }
 
     @Test
+    void droppedTablesAreListedButNotThoseOfAnEarlierTenant() {
+        String dropped = tenant + "/tables?dropped=true&limit=1";
+        http.post(tenant + "/tables/gone/replace", PRICES).ok();
+        http.delete(tenant + "/tables/gone").ok();
+        replace("", PRICES).ok();
+        assertThat(http.all(dropped, "tables"))
+                .map(item -> item.required("name").asString())
+                .containsExactly("gone");
+
+        admin.delete(tenant).ok();
+        admin.put(tenant, "").ok();
+        JsonNode page = admin.get(dropped).ok();
+        assertThat(page.required("tables")).isEmpty();
+        assertThat(page.required("next_cursor").isNull())
+                .as("a cursor would tell a name")
+                .isTrue();
+    }
+
+    @Test
     void operatorSeesStatusMetricsAndCopies() {
         replace("", PRICES).ok();
         assertThat(admin.get("/v1/status").ok().required("nodes"))

@@ -41,7 +41,8 @@ final class TableRoutes {
                 Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
                         .atBuilder(),
                 Route.of(HttpMethod.GET, Route.TENANT + "/tables", Route.Guard.READ, this::list)
-                        .taking(Route.PAGING),
+                        .taking(Route.PAGING)
+                        .taking("dropped"),
                 Route.of(HttpMethod.GET, Route.TABLE + "/inspect", Route.Guard.ADMIN, this::inspect)
                         .atBuilder());
     }
@@ -125,10 +126,13 @@ final class TableRoutes {
         String tenant = exchange.tenant();
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
+        boolean dropped = exchange.options().flag("dropped", false);
         return exchange.run(
                 () -> {
                     engine.tenants().require(tenant);
-                    return engine.tables().list(tenant, cursor, limit);
+                    return dropped
+                            ? engine.tables().listDropped(tenant, cursor, limit)
+                            : engine.tables().list(tenant, cursor, limit);
                 },
                 page -> exchange.page("tables", page, listed -> listed));
     }
