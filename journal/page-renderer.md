@@ -28,4 +28,5 @@ The server reads Preact from its WebJar, so building Almanac needs no Node, and 
 
 ## What it cost
 
-The whole page is described anew for each change. A page of rows has at most 5,000 cells, which bounds that.
+The whole page is described anew for each change. A page of rows has at most 5,000 cells, which bounds that. With 900 rows of 500 columns, in one run on a busy machine,
+the table opened in 0.49 s and a save took 0.32 s. An arrow key took 28 ms and a letter 12 ms, with the test driver's round trip.

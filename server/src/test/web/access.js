@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  browser,
   button,
   cell,
   cluster,
@@ -32,6 +33,9 @@ export function access() {
     await page.getByLabel("Name").fill("<b>nightly</b> job");
     await button("Issue").click();
     const secret = await page.getByRole("dialog", { name: "Copy the token now" }).getByLabel("Token").inputValue();
+    await button("Copy").click();
+    await page.context().grantPermissions(["clipboard-read"]);
+    assert.equal(await page.evaluate(() => navigator.clipboard.readText()), secret);
     await button("Close").click();
     await page.getByRole("row", { name: /<b>nightly<\/b> job write/ }).waitFor();
     const upload = () =>
@@ -130,5 +134,34 @@ export function access() {
     await see("Deleted leaver");
     await page.getByRole("link", { name: "acme" }).waitFor();
     assert.equal(await page.getByRole("link", { name: "leaver" }).count(), 0);
+  });
+
+  it("asks for no token behind a proxy that adds one", async (test) => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    const proxied = await browser.newPage();
+    test.after(() => proxied.close());
+    await proxied.route(/\/v1\//, (route) =>
+      route.continue({ headers: { authorization: `Bearer ${writeToken}`, ...route.request().headers() } }),
+    );
+    await proxied.goto(`${cluster.url}/#/tenants/acme/${name}`);
+    await proxied.getByLabel("Token").or(proxied.getByLabel("Find")).waitFor();
+    assert.equal(await proxied.getByRole("button", { name: /^Sign/ }).count(), 0);
+    await proxied.getByRole("gridcell", { name: "gold" }).dblclick();
+    await proxied.keyboard.type("tin\n");
+    await proxied.getByText("Saved as version 2").waitFor();
+  });
+
+  it("writes nothing into a tenant that was made again after it had opened the first", async () => {
+    const tenant = "/v1/tenants/twice";
+    const make = () =>
+      cluster.call("PUT", tenant).then(() => cluster.call("POST", `${tenant}/tables/t/replace`, HOSTS));
+    await make();
+    await visit("#/tenants/twice/t/settings", cluster.adminToken);
+    await button("Drop table").click();
+    await cluster.call("DELETE", tenant);
+    await make();
+    await press("t", "Enter");
+    await see(/was deleted, or made again|^dropped$/);
+    assert.equal((await cluster.call("GET", `${tenant}/tables`)).tables.length, 1);
   });
 }

@@ -8,6 +8,12 @@ import { startCluster } from "./cluster.js";
 
 export const TENANT = "/v1/tenants/acme";
 export const HOSTS = "host,team,tier\nweb-1,core,gold\nweb-2,core,silver\nweb-3,search,bronze\n";
+export const UNAVAILABLE = {
+  status: 503,
+  json: {
+    error: { code: "unavailable", message: "The builder b doesn't answer. Try again with the same idempotency key." },
+  },
+};
 const BROWSER_FLAGS = [
   "--disable-gpu",
   "--disable-quic",

@@ -184,7 +184,7 @@ export function everyday() {
     await button(`Replace ${name}`).click();
     await see("Uploaded 3 rows as version 4");
     await page.getByRole("row", { name: "kept web-1 core fixed" }).waitFor();
-    await page.getByRole("row", { name: "clashed web-2 by hand silver" }).waitFor();
+    await page.getByRole("row", { name: /^web-2 team by hand/ }).waitFor();
     assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-2,by hand,silver", "web-4,new,gold"]);
 
     await tab("History");
@@ -268,7 +268,7 @@ export function everyday() {
     await openTable(`key,old\n${rows}`);
     await colleagueSets("k1", { old: "fixed" });
     await dropFile("few.csv", "key,new\nk1,v\n");
-    await button("Say which column was renamed").click();
+    await button("Rename a column").first().click();
     await page.getByLabel("Column in the table").selectOption("old");
     await page.getByLabel("Its name in the file").fill("new");
     await page.getByLabel("Expected rows").fill("2");

@@ -2,7 +2,19 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { button, cluster, colleagueSets, HOSTS, openTable, page, see, storedRows, tab, table } from "./browser.js";
+import {
+  button,
+  cluster,
+  colleagueSets,
+  dropFile,
+  HOSTS,
+  openTable,
+  page,
+  see,
+  storedRows,
+  tab,
+  table,
+} from "./browser.js";
 
 export function history() {
   const line = (/** @type {string} */ text) => page.getByRole("dialog").getByRole("row", { name: text }).waitFor();
@@ -110,5 +122,14 @@ export function history() {
     await cluster.call("DELETE", `${table}/rows/web-1`);
     await tab("History");
     for (const version of [4, 5]) assert.match(await lineOf(version).innerText(), /restore\s+2 rows/);
+  });
+
+  it("warns in a preview of the versions that the upload would expire", async () => {
+    for (const tier of ["tin", "lead", "zinc", "iron"])
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", tier));
+    await openTable();
+    await dropFile("nightly.csv", HOSTS.replace("silver", "brass"));
+    await see("What will change");
+    assert.match(await page.locator(".stage").innerText(), /Version 2 will expire/);
   });
 }

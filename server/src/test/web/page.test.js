@@ -5,11 +5,13 @@ import { access } from "./access.js";
 import { useBrowser } from "./browser.js";
 import { everyday } from "./everyday.js";
 import { returnedExports } from "./exports.js";
+import { finding } from "./finding.js";
 import { held } from "./held.js";
 import { history } from "./history.js";
 import { kinds } from "./kinds.js";
 import { loading } from "./loading.js";
 import { proxies } from "./proxies.js";
+import { refusals } from "./refusals.js";
 import { slips } from "./slips.js";
 import { transfers } from "./transfers.js";
 import { typing } from "./typing.js";
@@ -27,6 +29,8 @@ describe("the web page", { timeout: 900_000 }, () => {
     held,
     returnedExports,
     kinds,
+    finding,
+    refusals,
     transfers,
     proxies,
   ])

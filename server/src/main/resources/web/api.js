@@ -4,7 +4,8 @@ import { confirm } from "./dialogs.js";
 import { paragraph } from "./dom.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { endIfSignedOut, endSession, session } from "./session.js";
-import { pause } from "./timing.js";
+import { tenantHeader } from "./tenant-ids.js";
+import { pause, unlessAborted } from "./timing.js";
 import { toast } from "./toasts.js";
 import { messageOf } from "./words.js";
 
@@ -20,6 +21,8 @@ const TIMEOUT_MILLIS = 30_000;
  * @property {Record<string, string>} [headers]
  * @property {string} [expects] a field that a successful reply has if it is Almanac's
  * @property {AbortSignal} [signal] takes the place of the timeout, for a call that may rightly take long
+ * @property {AbortSignal} [givenUp] ends the retries of a write that changes no table
+ * @property {boolean} [startsOver] the write drops a table or makes it anew, and so may give up a history that is lost
  */
 
 export class ApiError extends Error {
@@ -76,11 +79,11 @@ export function hasCode(error, code) {
 }
 
 /**
- * Whether another attempt may fare better. Full disks don't clear in seconds, and a body doesn't shrink.
+ * Whether another attempt may fare better. Full disks don't clear in seconds, lost files don't come back, and a body doesn't shrink.
  * @param {unknown} error
  */
 function isPassing(error) {
-  return leavesOutcomeOpen(error) && ![413, 507].includes(error.status);
+  return leavesOutcomeOpen(error) && ![413, 507].includes(error.status) && !hasCode(error, "history_unreadable");
 }
 
 /**
@@ -94,14 +97,19 @@ function leavesOutcomeOpen(error) {
   );
 }
 
+/** @returns {Record<string, string>} none behind a proxy that adds the token */
 export function authorization() {
   endIfSignedOut();
-  return { Authorization: `Bearer ${session.token}` };
+  return session.token ? { Authorization: `Bearer ${session.token}` } : {};
 }
 
-/** `crypto.randomUUID` is missing on a page served over plain HTTP. */
-export function idempotencyKey() {
-  return { "Idempotency-Key": `web-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
+/**
+ * What every attempt of one write carries.
+ * @param {string} path
+ */
+export function headersOfWrite(path) {
+  // `crypto.randomUUID` is missing on a page served over plain HTTP.
+  return { ...tenantHeader(path), "Idempotency-Key": `web-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
 }
 
 /**
@@ -220,30 +228,54 @@ export async function listAll(path, listName, query) {
  * @param {Call & {expects: string}} call
  * @returns {Promise<any>}
  */
-export function write(method, path, call) {
-  const keyed = { ...call, headers: { ...call.headers, ...idempotencyKey() } };
-  return persist(async () => replyOf(await request(method, path, keyed), call));
+export async function write(method, path, call) {
+  const headers = { ...call.headers, ...headersOfWrite(path) };
+  const send = (/** @type {Query | undefined} */ query) =>
+    persist(async () => replyOf(await request(method, path, { ...call, headers, query }), call), call.givenUp);
+  try {
+    return await send(call.query);
+  } catch (error) {
+    const isLost = error instanceof OutcomeUnknown && hasCode(error.cause, "history_unreadable");
+    if (!isLost || !call.startsOver || !(await givesUpHistory(path))) throw error;
+    return send({ ...call.query, abandon_history: true });
+  }
+}
+
+/** @param {string} path of a table, or below one */
+function givesUpHistory(path) {
+  const [tenant, , name] = path.split("/").slice(3).map(decodeURIComponent);
+  const question = { title: "Give up this table's history?", accept: "Give it up", danger: true, wary: true };
+  return confirm({ ...question, table: { tenant, name } }, () => [
+    paragraph("The cluster can't read it. Ask your operator to check the store's disks first, since it may come back."),
+    paragraph(
+      "If you go on, earlier versions may be gone for good, and a job that retries a change may make it twice.",
+    ),
+  ]);
 }
 
 /**
  * Repeats an attempt until its outcome is known, or else throws `OutcomeUnknown`.
  * @template Result
  * @param {() => Promise<Result>} attempt
+ * @param {AbortSignal} [givenUp]
  * @returns {Promise<Result>}
  */
-export async function persist(attempt) {
+export async function persist(attempt, givenUp = new AbortController().signal) {
   for (let attempts = 1; ; attempts++) {
     try {
       return await guardAgainstLeaving(attempt());
     } catch (error) {
-      // A token is checked before the idempotency key, so its refusal says nothing of an earlier attempt.
-      const hidesOutcome = attempts > 1 && (hasCode(error, "unauthorized") || hasCode(error, "forbidden"));
+      givenUp.throwIfAborted();
+      // A token and a tenant are checked before the idempotency key, so their refusal says nothing of an earlier attempt.
+      const hidesOutcome =
+        attempts > 1 && ["unauthorized", "forbidden", "tenant_changed"].some((code) => hasCode(error, code));
       if (!leavesOutcomeOpen(error) && !hidesOutcome) throw error;
       if (!isPassing(error) || (attempts % WRITE_ATTEMPTS_BEFORE_ASKING === 0 && !(await wantsToGoOn(error)))) {
         throw new OutcomeUnknown(error);
       }
       if (attempts > 1) toast(`${messageOf(error)} Trying again…`);
-      await guardAgainstLeaving(pause(Math.min(4000, 150 * 2 ** attempts) * (1 + Math.random() / 2)));
+      const gapMillis = Math.min(4000, 150 * 2 ** attempts) * (1 + Math.random() / 2);
+      await guardAgainstLeaving(unlessAborted(pause(gapMillis), givenUp));
     }
   }
 }

@@ -9,8 +9,10 @@ import { acceptDrops, drawFrame } from "./frame.js";
 import { mayLeaveView } from "./leaving.js";
 import { tablesPage, tenantsPage } from "./list-pages.js";
 import { render } from "./preact.js";
+import { mayWrite } from "./session.js";
 import { signIn } from "./sign-in.js";
 import { app, drawWith } from "./store.js";
+import { meetTenant } from "./table.js";
 import { tablePage } from "./table-page.js";
 import { hasTypedSince, pauseInTyping, poll } from "./timing.js";
 import { dropUndo, toastError } from "./toasts.js";
@@ -24,9 +26,10 @@ const TOKEN_CHECK_MILLIS = 5000;
  * @param {AbortSignal} left fires when the user leaves the view
  * @returns {Promise<View>}
  */
-function viewOf([section, tenant, table, tab], left) {
+async function viewOf([section, tenant, table, tab], left) {
   const shownTenant = tenant || app.grant?.tenant;
   if (section === "cluster") return clusterPage(left);
+  if (shownTenant && mayWrite()) await meetTenant(shownTenant);
   if (section === "tokens") return tokensPage(tenant);
   if (table) return tablePage(tenant, table, tab, left);
   return shownTenant ? tablesPage(shownTenant) : tenantsPage();

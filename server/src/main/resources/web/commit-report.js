@@ -44,8 +44,7 @@ function unlessExpired(reading) {
  * @returns {Promise<() => Content>}
  */
 async function editReport(table, { version }) {
-  /** @type {{changes: {key: string, op: string, row: Row | null}[]}} */
-  const { changes } = await read(`${table.path}/changes`, { query: { after: version - 1, limit: 1 } });
+  const changes = await table.changesIn(version);
   const shown = changes.slice(0, MAX_SHOWN);
   const keys = shown.map(({ key }) => key);
   const before = await unlessExpired(table.rowsAt(version - 1, keys));

@@ -47,20 +47,22 @@ export function listFates(table, upload, cursor, limit = EDITS_PER_PAGE) {
  * The edited rows of a committed upload, a page at a time.
  * @param {import("./table.js").Table} table
  * @param {UploadResult} result
- * @returns {() => Content} draws it
+ * @returns {(shownElsewhere?: string[]) => Content} draws it, without the rows of those keys
  */
 export function editsReport(table, result) {
   if (!editCounts(result)) return () => remark("No edited row was affected.");
   const pages = new Paged((cursor) => listFates(table, result.upload, cursor));
-  return () => [
+  return (shownElsewhere = []) => [
     editCounts(result),
     whenLoaded(pages, ({ page: { edits } }) => {
       // A row that is in two counts is listed twice.
-      const rows = [...new Map(edits.map((edit) => [edit.key, edit])).values()];
+      const rows = [...new Map(edits.map((edit) => [edit.key, edit])).values()].filter(
+        ({ key }) => !shownElsewhere.includes(key),
+      );
       const labels = rows.map(({ key }) =>
         edits.filter((edit) => edit.key === key).map(({ kind }) => [badge(FATES[kind].label, FATES[kind].tone), " "]),
       );
-      return changesTable(rows, { labels });
+      return rows.length > 0 && changesTable(rows, { labels });
     }),
     pages.value && (pages.value.cursors.length > 1 || pages.page?.next_cursor) && actions(pager(pages)),
   ];

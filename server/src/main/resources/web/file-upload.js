@@ -2,6 +2,7 @@
 
 import { OutcomeUnknown } from "./api.js";
 import { hasApostrophes, storedApostrophe, withoutApostrophes } from "./apostrophes.js";
+import { clashTable, heldClashes, previewedClashes } from "./clashes.js";
 import { confirm } from "./dialogs.js";
 import { actions, button, element, paragraph, remark } from "./dom.js";
 import { editsReport } from "./edits-report.js";
@@ -9,6 +10,7 @@ import { exportQuestion } from "./export-question.js";
 import { formatOf } from "./files.js";
 import { focusOn } from "./focus.js";
 import { form } from "./forms.js";
+import { Latest } from "./latest.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { exportedHere, isMostly, mayHaveEdits, uploadTakenBack, versionInName } from "./own-export.js";
 import { createRef } from "./preact.js";
@@ -67,6 +69,8 @@ export class FileUpload extends State {
           () => this.#preview(),
           { class: "card stack", ref: this.#form, inert: this.isBusy, onInput: () => this.#offer() },
           this.#options.draw(),
+          // Enter submits only a form that has such a button.
+          element("button", { hidden: true }),
         ),
     ];
   }
@@ -233,9 +237,13 @@ export class FileUpload extends State {
         uploadTakenBack(table, preview).catch(() => undefined),
         cancelled,
       ),
+      clashes: await unlessAborted(
+        previewedClashes(table, this.file, options, preview, cancelled).catch(() => []),
+        cancelled,
+      ),
     }));
     if (!found) return;
-    const { preview, takenBack } = found;
+    const { preview, takenBack, clashes } = found;
     // The user agrees to overwrite the edits that the preview counted, and none made after it.
     const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
     const previewed = options.base ? table.version : preview.base;
@@ -272,6 +280,7 @@ export class FileUpload extends State {
       report.clashNote(
         preview,
         options,
+        clashTable(table, clashes, preview.clashes),
         button("Take the file's values instead", () => this.#retryWith("on_clash", "file")),
       ),
       report.previewReport(preview, table.description?.columns),
@@ -324,6 +333,9 @@ export class FileUpload extends State {
     table.refresh();
     const summary = report.summaryOf(result);
     const edits = options.as_edits ? null : editsReport(table, result);
+    /** @type {Latest<import("./clashes.js").Compared[]>} */
+    const clashes = new Latest();
+    if (result.clashes > 0 && options.on_clash !== "file") clashes.load(() => heldClashes(table));
     const undo = async () => (await undoUpload(table, result.upload)) && this.#offer("The upload was undone.");
     this.stage = () => [
       element(
@@ -340,11 +352,12 @@ export class FileUpload extends State {
       report.clashNote(
         result,
         options,
+        clashTable(table, clashes.value ?? [], result.clashes),
         element("a", { href: table.link("clashes"), class: "button" }, "See the clashes"),
         // A clash lasts, so the same file settles it even after it was uploaded.
         button("Take the file's values", () => this.#retryWith("on_clash", "file")),
       ),
-      edits?.(),
+      edits?.(clashes.value?.map(({ key }) => key)),
     ];
     if (!this.#isInSight()) toastFrom(table.name, summary);
   }

@@ -10,6 +10,7 @@ export async function kindOf(file) {
   if (startsWith(0x28, 0xb5, 0x2f, 0xfd) || startsWith(0x50, 0x2a, 0x4d, 0x18)) return "zstd";
   if (startsWith(0x50, 0x41, 0x52, 0x31) && (await file.slice(-4).text()) === "PAR1") return "parquet";
   if (startsWith(0x50, 0x4b, 3, 4) || startsWith(0xd0, 0xcf, 0x11, 0xe0)) return "workbook";
+  if (startsWith(0x89, 0x50, 0x4e, 0x47) || startsWith(0xff, 0xd8, 0xff)) return "picture";
   return startsWith(0xff, 0xfe) || startsWith(0xfe, 0xff) ? "wide text" : "text";
 }
 
@@ -29,7 +30,9 @@ export async function formatOf(file) {
  */
 export async function lineOf(file, line) {
   if ((await kindOf(file)) !== "text") return undefined;
-  const lines = (await file.slice(0, EXCERPT_SEARCH_BYTES).text()).split(/\r\n|[\r\n]/, line + 1);
+  const text = await file.slice(0, EXCERPT_SEARCH_BYTES).text();
+  if (text.includes("\0")) return undefined;
+  const lines = text.split(/\r\n|[\r\n]/, line + 1);
   const mayBeCut = lines.length === line && file.size > EXCERPT_SEARCH_BYTES;
   return mayBeCut ? undefined : lines[line - 1];
 }

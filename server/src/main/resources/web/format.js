@@ -80,7 +80,7 @@ export function briefPair(a, b) {
  * A cell on one line. A row may hold a megabyte, which would stall the layout.
  * @param {string} text
  */
-export function brief(text) {
-  const start = text.length > SHOWN_CELL_CHARACTERS ? `${text.slice(0, SHOWN_CELL_CHARACTERS)}…` : text;
+export function brief(text, most = SHOWN_CELL_CHARACTERS) {
+  const start = text.length > most ? `${text.slice(0, most)}…` : text;
   return start.replace(/\r\n|[\r\n]/g, "↵");
 }

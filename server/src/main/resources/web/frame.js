@@ -4,7 +4,7 @@ import { actions, button, element, remark } from "./dom.js";
 import { showShortcuts } from "./keyboard.js";
 import { mayLeavePage } from "./leaving.js";
 import { Fragment, h } from "./preact.js";
-import { isAdmin, signOut } from "./session.js";
+import { isAdmin, session, signOut } from "./session.js";
 import { app } from "./store.js";
 import { link } from "./table.js";
 import { drawToasts, toastError } from "./toasts.js";
@@ -50,7 +50,7 @@ function bar(grant) {
       isAdmin() && element("a", { href: "#/cluster" }, "Cluster"),
       element("span", { class: "muted wide-only", title: `Token ${grant.token}` }, `${grant.access} access`),
       button("Shortcuts", showShortcuts, { class: "quiet wide-only", "aria-keyshortcuts": "?" }),
-      button("Sign out", async () => (await mayLeavePage()) && signOut(), { class: "quiet" }),
+      session.token && button("Sign out", async () => (await mayLeavePage()) && signOut(), { class: "quiet" }),
     ),
   );
 }

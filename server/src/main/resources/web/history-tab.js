@@ -4,7 +4,7 @@ import { hasCode, read } from "./api.js";
 import { inspect } from "./commit-report.js";
 import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
-import { count, time } from "./format.js";
+import { brief, count, time } from "./format.js";
 import { Paged } from "./latest.js";
 import { restoreVersion, undoUpload } from "./restore.js";
 import { mayWrite } from "./session.js";
@@ -12,6 +12,8 @@ import { changesText } from "./upload-report.js";
 
 const COMMITS_PER_PAGE = 50;
 const MAX_COUNTED_ROWS = 10_000;
+const MAX_NAMED_KEYS = 3;
+const MAX_KEY_CHARACTERS = 40;
 
 /**
  * @typedef {import("./table.js").Table} Table
@@ -129,7 +131,18 @@ async function summaryOf(table, commit) {
     return counted === null ? `A file of ${count(rows, "row")}, and the edits on it` : count(counted, "row");
   }
   const edits = [inserts > 0 && `${count(inserts, "row")} written`, deletes > 0 && `${count(deletes, "row")} deleted`];
-  return changes ?? edits.filter(Boolean).join(", ");
+  const keys = await keysOf(table, commit).catch(() => "");
+  return `${changes ?? edits.filter(Boolean).join(", ")}${keys && `: ${keys}`}`;
+}
+
+/**
+ * @param {Table} table
+ * @param {Commit} commit
+ */
+async function keysOf(table, { version, inserts, deletes }) {
+  if (inserts + deletes === 0 || inserts + deletes > MAX_NAMED_KEYS) return "";
+  const keys = new Set((await table.changesIn(version)).map(({ key }) => key));
+  return [...keys].map((key) => brief(key, MAX_KEY_CHARACTERS)).join(", ");
 }
 
 /**

@@ -2,13 +2,14 @@
 
 import { hasCode, listAll, read, write } from "./api.js";
 import { confirm, confirmByName, placeNote } from "./dialogs.js";
-import { button, element, emptyState, heading, paragraph, remark } from "./dom.js";
+import { button, element, emptyState, heading, paragraph, remark, whenLoaded } from "./dom.js";
 import { count } from "./format.js";
 import { field, form, input, select } from "./forms.js";
 import { MATCHES } from "./keys.js";
+import { Latest } from "./latest.js";
 import { isAdmin, mayWrite } from "./session.js";
 import { state } from "./store.js";
-import { link, Table, tenantPath } from "./table.js";
+import { forgetTenant, link, meetTenant, Table, tenantPath } from "./table.js";
 import { startUpload } from "./table-page.js";
 import { toast } from "./toasts.js";
 import { currentView, goOn } from "./view.js";
@@ -49,6 +50,9 @@ export async function tenantsPage() {
 export async function tablesPage(tenant) {
   const tables = await listAll(`${tenantPath(tenant)}/tables`, "tables");
   const list = searchableList(tables, "table", (name) => link(tenant, name));
+  /** @type {Latest<Listed[]>} */
+  const dropped = new Latest();
+  const loadDropped = () => dropped.load(() => listAll(`${tenantPath(tenant)}/tables`, "tables", { dropped: true }));
   const hint = () => mayWrite() && remark("Drop a file on this page to make a table from it.");
   return {
     draw: () =>
@@ -62,9 +66,40 @@ export async function tablesPage(tenant) {
           mayWrite() && button("New table", () => createTable(tenant), NEW),
         ),
         tables.length > 0 ? [list(), hint()] : emptyState("No tables yet", hint()),
+        element(
+          "details",
+          { onToggle: ({ currentTarget }) => currentTarget.open && loadDropped() },
+          element("summary", {}, "Dropped tables"),
+          whenLoaded(dropped, (all) => droppedList(tenant, all)),
+        ),
       ),
     drop: mayWrite() ? { invitation: "Drop to upload", take: (file) => createTable(tenant, file) } : undefined,
   };
+}
+
+/**
+ * @param {string} tenant
+ * @param {Listed[]} tables
+ */
+function droppedList(tenant, tables) {
+  if (tables.length === 0) return remark("There are none.");
+  const cards = tables.map(({ name }) => card(name, link(tenant, name, "history"), "See its history"));
+  return element("div", "cards", cards);
+}
+
+/**
+ * @param {string} name
+ * @param {string} href
+ * @param {string | false} detail
+ */
+function card(name, href, detail) {
+  return element(
+    "a",
+    { key: name, href, class: "card" },
+    element("strong", {}, name),
+    " ",
+    detail && element("small", {}, detail),
+  );
 }
 
 /**
@@ -78,10 +113,9 @@ function searchableList(items, noun, linkOf) {
   const typed = state({ filter: "" });
   return () => {
     const matches = items.filter(({ name }) => name.toLowerCase().includes(typed.filter.trim().toLowerCase()));
-    const cards = matches.slice(0, MAX_SHOWN).map(({ name, version }) => {
-      const detail = version !== undefined && element("small", {}, `version ${version}`);
-      return element("a", { key: name, href: linkOf(name), class: "card" }, element("strong", {}, name), " ", detail);
-    });
+    const cards = matches
+      .slice(0, MAX_SHOWN)
+      .map(({ name, version }) => card(name, linkOf(name), version !== undefined && `version ${version}`));
     const unshown = matches.length - cards.length;
     return [
       form(
@@ -123,7 +157,10 @@ function createTenant() {
       if (!hasCode(error, "tenant_not_found")) throw error;
     });
     if (existing) throw new Error("There is a tenant of that name already.");
+    forgetTenant(name);
+    await meetTenant(name);
     await write("PUT", tenantPath(name), { expects: "tenant" });
+    forgetTenant(name);
     goOn(view, link(name));
   };
   return confirm({ title: "New tenant", accept: "Create", action }, () => field("Name", input(typed, "name", NAME)));
@@ -135,6 +172,7 @@ async function deleteTenant(tenant) {
   const action = () => write("DELETE", tenantPath(tenant), { expects: "tenant", signal: new AbortController().signal });
   const effect = "Its tokens stop working, and all its tables are erased with their history. This can't be undone.";
   if (await confirmByName({ title: `Delete ${tenant}?`, accept: "Delete it", action }, tenant, effect)) {
+    forgetTenant(tenant);
     goOn(view, "#/");
     toast(`Deleted ${tenant}`);
   }
@@ -155,7 +193,7 @@ function createTable(tenant, file) {
       .map((column) => column.trim())
       .filter(Boolean);
     const body = { key: columns.slice(0, Number(typed.keyCount)), match: typed.match, columns };
-    if (columns.length > 0) await table.commit("PUT", "", { body });
+    if (columns.length > 0) await table.commit("PUT", "", { body, startsOver: true });
     if (file) await startUpload(table, file, view);
     else goOn(view, table.link(columns.length > 0 ? "rows" : "upload"));
   };

@@ -3,6 +3,7 @@
 import { element } from "./dom.js";
 import { field, input, select } from "./forms.js";
 import { state } from "./store.js";
+import { FIELDS } from "./words.js";
 
 /** By the name that the API gives each. */
 export const readingOptions = () =>
@@ -25,11 +26,11 @@ export function readingFields(options) {
   return element(
     "div",
     "fields",
-    field("Separator", select(options, "delimiter", separators)),
+    field(FIELDS.delimiter, select(options, "delimiter", separators)),
     field("Charset", input(options, "charset", { placeholder: "utf-8" })),
-    field("Columns, if no header", input(options, "columns", { placeholder: "The header's" })),
-    field("Lines above the header", input(options, "skip_lines", { type: "number", min: 0, placeholder: "Detect" })),
-    field("Comments start with", input(options, "comment", { placeholder: "None" })),
+    field(FIELDS.columns, input(options, "columns", { placeholder: "The header's" })),
+    field(FIELDS.skip_lines, input(options, "skip_lines", { type: "number", min: 0, placeholder: "Detect" })),
+    field(FIELDS.comment, input(options, "comment", { placeholder: "None" })),
     field(
       "That mark after a space",
       select(options, "trailing_comments", { "": "Ask if in doubt", skip: "Starts a comment", keep: "Is text" }),

@@ -1,5 +1,6 @@
 // Going back: undoing an upload, and restoring a version.
 
+import { ApiError } from "./api.js";
 import { confirm } from "./dialogs.js";
 import { element, paragraph, remark } from "./dom.js";
 import { afterWaiting } from "./focus.js";
@@ -9,6 +10,9 @@ import { state } from "./store.js";
 import { toast } from "./toasts.js";
 import { changesText, expiryWarning } from "./upload-report.js";
 import { currentView } from "./view.js";
+
+/** The cause in such a refusal. Its advice is for those who upload. */
+const LOST_COLUMN = /^An edit of row .*, which would be removed\./s;
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -50,16 +54,58 @@ async function askAfterRefresh(table, facts, ask) {
  * @param {string} upload
  */
 export function undoUpload(table, upload) {
-  return askAfterRefresh(table, table.resultOf(upload), (result) => {
+  return askAfterRefresh(table, table.resultOf(upload), async (result) => {
     if (!result) throw new Error("That upload wasn't saved, so there is nothing to undo.");
     const { version, created } = result;
-    const action = async () => toast(`Undone, as version ${await goBack(table, `/uploads/${upload}/undo`)}`);
+    const seen = table.version;
+    let obstacle = "";
+    const action = async () => {
+      try {
+        toast(`Undone, as version ${await goBack(table, `/uploads/${upload}/undo`)}`);
+      } catch (error) {
+        obstacle = (error instanceof ApiError && LOST_COLUMN.exec(error.message)?.[0]) || "";
+        if (!obstacle) throw error;
+      }
+    };
     const accept = created ? "Empty the table" : "Undo it";
-    return confirm({ title: `Undo version ${version}?`, table, accept, danger: created, wary: created, action }, () => [
-      undoEffect(result),
-      expiryNote(table),
-    ]);
+    const isAccepted = await confirm(
+      { title: `Undo version ${version}?`, table, accept, danger: created, wary: created, action },
+      () => [undoEffect(result), expiryNote(table)],
+    );
+    return obstacle ? restoreInstead(table, version - 1, seen, obstacle) : isAccepted;
   });
+}
+
+/**
+ * An undo keeps later edits, so it can't take away a column that one of them wrote.
+ * @param {Table} table
+ * @param {number} version the one before the upload
+ * @param {number} base the newest that the user agrees to lose
+ * @param {string} obstacle
+ */
+function restoreInstead(table, version, base, obstacle) {
+  const action = () => restore(table, { version, base, on_conflict: "refuse" });
+  const question = {
+    title: "An edit stands in the way",
+    table,
+    accept: `Restore version ${version}`,
+    danger: true,
+    wary: true,
+    action,
+  };
+  return confirm(question, () => [
+    paragraph(obstacle),
+    paragraph(`Restoring version ${version} takes back the upload and every edit after it, up to version ${base}.`),
+    paragraph("To keep the other edits, clear those of that column on the Edits tab, and then undo again."),
+  ]);
+}
+
+/**
+ * @param {Table} table
+ * @param {{version: number, base: number, on_conflict: string}} body
+ */
+async function restore(table, body) {
+  toast(`Restored version ${body.version}, as version ${await goBack(table, "/restore", body)}`);
 }
 
 /** @param {UploadResult} result */
@@ -85,10 +131,8 @@ function undoEffect(result) {
  */
 export function restoreVersion(table, version, base) {
   const wanted = state({ version: `${version ?? ""}`, keepsEdits: false });
-  const action = async () => {
-    const body = { version: Number(wanted.version), base, on_conflict: wanted.keepsEdits ? "rebase" : "refuse" };
-    toast(`Restored version ${body.version}, as version ${await goBack(table, "/restore", body)}`);
-  };
+  const action = () =>
+    restore(table, { version: Number(wanted.version), base, on_conflict: wanted.keepsEdits ? "rebase" : "refuse" });
   const title = version ? `Restore version ${version}?` : "Restore a version";
   return askAfterRefresh(table, Promise.resolve(), () =>
     confirm({ title, table, accept: "Restore", danger: true, action }, () => [

@@ -6,7 +6,7 @@ import { changesTable } from "./changes.js";
 import { confirm } from "./dialogs.js";
 import { element, paragraph } from "./dom.js";
 import { brief, cellOf } from "./format.js";
-import { isOwnRow } from "./keys.js";
+import { isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
 import { heldColumns } from "./undo.js";
 
 const MAX_RACES = 8;
@@ -101,6 +101,26 @@ function prefersOwn(table, key, column, before, theirs, own) {
     ),
     element("dl", "versions", ...values),
   ]);
+}
+
+/**
+ * Asks if a new row's key has spaces around it, which nobody sees and every lookup must repeat.
+ * @param {Table} table
+ * @param {{key: KeyColumns}} shape
+ * @param {Row} row
+ */
+export async function meansItsSpaces(table, shape, row) {
+  const key = keyOf(shape, row);
+  const bare = keyOf(shape, Object.fromEntries(keyColumnsOf(shape).map((name) => [name, cellOf(row, name).trim()])));
+  const question = {
+    title: "This key has spaces around it",
+    table,
+    accept: "Add it with the spaces",
+    decline: "Go back",
+    wary: true,
+  };
+  const text = `“${brief(key)}” is another key than “${brief(bare)}”, and a lookup of one doesn't find the other.`;
+  return key === bare || confirm(question, () => paragraph(text));
 }
 
 /**

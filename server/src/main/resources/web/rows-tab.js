@@ -5,23 +5,33 @@ import { confirm } from "./dialogs.js";
 import { actions, button, element, emptyState, errorNote, pager, paragraph } from "./dom.js";
 import { Drafts } from "./draft-row.js";
 import { afterWaiting, focusOn } from "./focus.js";
-import { brief } from "./format.js";
+import { brief, count } from "./format.js";
 import { form, input } from "./forms.js";
 import { Grid } from "./grid.js";
 import { marksOf } from "./held-edits.js";
 import { keyColumnsOf, keyOf, typedKeyCells } from "./keys.js";
 import { Latest } from "./latest.js";
+import { meansItsSpaces } from "./row-edits.js";
 import { MAX_PAGE_ROWS, readScreen } from "./row-pages.js";
+import { READS_PER_STRETCH } from "./row-search.js";
 import { RowWrites } from "./row-writes.js";
 import { mayWrite } from "./session.js";
 import { state } from "./store.js";
+import { messageOf } from "./words.js";
 
 /** @typedef {import("./row-pages.js").Screen} Screen */
 
 export class RowsTab {
   #table;
   #wanted = state(
-    /** @type {import("./row-pages.js").Wanted} */ ({ query: "", index: 0, order: null, added: [], edited: [] }),
+    /** @type {import("./row-pages.js").Wanted} */ ({
+      query: "",
+      index: 0,
+      order: null,
+      added: [],
+      edited: [],
+      reads: 0,
+    }),
   );
   /** @type {Latest<Screen>} */
   #screen = new Latest((screen) => {
@@ -51,7 +61,9 @@ export class RowsTab {
       },
       mayWrite(),
     );
-    this.#drafts = new Drafts((shape, row) => writes.add(keyOf(shape, row), row));
+    this.#drafts = new Drafts(
+      async (shape, row) => (await meansItsSpaces(table, shape, row)) && writes.add(keyOf(shape, row), row),
+    );
     table.watch(() => this.#catchUp(), left);
   }
 
@@ -66,14 +78,15 @@ export class RowsTab {
     const shapeOf = (/** @type {{key: KeyColumns, columns: string[]}} */ { key, columns }) =>
       JSON.stringify([key, columns]);
     const isBehind = !screen || !description || screen.version < version || shapeOf(screen) !== shapeOf(description);
-    if (!isLoading && (isBehind || failure)) this.load();
+    if (!isLoading && (isBehind || failure || screen.unlisted)) this.load(screen?.unlisted ? null : screen);
     else this.#markEdits();
   }
 
-  async load() {
+  /** @param {Screen | null} [shown] null to read everything anew */
+  async load(shown = this.#screen.value) {
     const { description } = this.#table;
     if (description)
-      await this.#screen.load(() => readScreen(this.#table, description, { ...this.#wanted }, this.#screen.value));
+      await this.#screen.load((outdated) => readScreen(this.#table, description, { ...this.#wanted }, shown, outdated));
   }
 
   /** A builder knows the edits, and the rows don't wait for it. After a failure, the next refresh tries again. */
@@ -132,6 +145,7 @@ export class RowsTab {
   draw() {
     const table = this.#table;
     const { value: screen, failure } = this.#screen;
+    if (!table.description && table.failure && !this.typing()) return null;
     // What is being typed stays, since the table may come back.
     if (!table.description && !this.typing())
       return emptyState(
@@ -144,6 +158,12 @@ export class RowsTab {
       { key: "rows", class: "stack rows-tab" },
       this.#toolbar(screen),
       errorNote(!table.failure && failure),
+      Boolean(screen?.unlisted) &&
+        element(
+          "p",
+          "note warn",
+          `The rows can't be listed just now, but a whole key still finds its row. ${messageOf(screen?.unlisted)}`,
+        ),
       element(
         "div",
         "sheet",
@@ -162,16 +182,21 @@ export class RowsTab {
         : `whole ${keyColumnsOf(description ?? { key: "key" }).join(",")}`;
     return form(
       () => this.#enterGrid(),
-      { class: "toolbar", onInput: () => this.#want({ edited: [] }) },
+      { class: "toolbar", onInput: () => this.#want({ edited: [], reads: 0 }) },
       input(this.#wanted, "query", {
         type: "search",
         "aria-label": "Find",
         "aria-keyshortcuts": "/",
-        placeholder: screen?.order ? "Find in any column" : `Find by ${byKey}`,
+        placeholder: screen?.unlisted ? `Find by ${byKey}` : "Find in any column",
         onKeyDown: ({ key }) => key === "ArrowDown" && this.#enterGrid(),
       }),
       actions(
-        element("span", "muted", screen?.caption ?? (this.#screen.failure ? "" : "Loading…")),
+        element(
+          "span",
+          "muted",
+          screen?.query === this.#wanted.query ? screen.caption : !this.#screen.failure && "Loading…",
+        ),
+        screen?.query && !screen.unlisted && !isAllSearched(screen) && this.#searchButton(screen),
         pager(this),
         mayWrite() &&
           button("Add row", () => screen && this.#drafts.begin(screen, []), {
@@ -183,22 +208,34 @@ export class RowsTab {
     );
   }
 
+  /** @param {Screen} screen */
+  #searchButton({ search, index }) {
+    // Each press goes as far again as all before it.
+    const reads = Math.max(READS_PER_STRETCH, 2 * (search?.reads ?? 0));
+    const isSearching = this.#screen.isLoading && this.#wanted.reads === reads;
+    const label = isSearching ? "Searching…" : search ? "Search further" : "Search all columns";
+    return button(label, () => this.#want({ index, reads }), {
+      key: "search",
+      disabled: isSearching || this.mayTurn(1),
+    });
+  }
+
   #uploadLink() {
     return mayWrite() && element("a", { href: this.#table.link("upload") }, "Upload a file");
   }
 
   /** @param {Screen} screen */
   #noRows(screen) {
-    const { query, order } = screen;
-    if (!query) return emptyState("No rows yet", this.#uploadLink());
+    const { query, search, unlisted } = screen;
+    if (!query) return unlisted ? null : emptyState("No rows yet", this.#uploadLink());
+    const none = search?.cursor ? `None of the first ${count(search.rows, "row")}` : "No row";
     return emptyState(
-      order ? `No row holds “${brief(query)}”` : `No row has the key “${brief(query)}”`,
-      !order &&
-        paragraph(
-          `A table this large is searched by its whole key${this.#table.description?.match === "exact" ? ", and letter case counts" : ""}.`,
-        ),
+      `${none} ${unlisted ? "has the key" : "holds"} “${brief(query)}”`,
+      search?.cursor && paragraph("No row at all has it as its key."),
       mayWrite() &&
         button("Add a row with this key", () => this.#drafts.begin(screen, typedKeyCells(screen, this.#wanted.query))),
     );
   }
 }
+
+const isAllSearched = (/** @type {Screen} */ { whole, search }) => Boolean(whole) || search?.cursor === null;

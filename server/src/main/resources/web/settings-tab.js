@@ -86,10 +86,13 @@ export class SettingsTab extends State {
 
   draw() {
     const table = this.#table;
-    if (!table.description) return emptyState("There is no such table");
-    const fields = this.#fields(table.description.settings);
     const card = (/** @type {string} */ text, /** @type {string} */ label, /** @type {typeof drop} */ run) =>
       element("div", "card stack", paragraph(text), actions(button(label, () => run(table), { class: "danger" })));
+    if (!table.description)
+      return table.failure
+        ? card("Dropping the table frees its name for a new one.", "Drop table", drop)
+        : emptyState("There is no such table");
+    const fields = this.#fields(table.description.settings);
     return element(
       "div",
       "stack narrow",
@@ -193,6 +196,11 @@ async function purge(table) {
 /** @param {Table} table */
 async function drop(table) {
   const view = currentView();
-  const question = { title: `Drop ${table.name}?`, table, accept: "Drop it", action: () => table.commit("DELETE", "") };
+  const question = {
+    title: `Drop ${table.name}?`,
+    table,
+    accept: "Drop it",
+    action: () => table.commit("DELETE", "", { startsOver: true }),
+  };
   if (await confirmByName(question, table.name, "Its lookups fail from then on.")) goOn(view, table.link("history"));
 }

@@ -22,10 +22,18 @@ async function identify(token) {
   if (!app.grant) beginSession(token, grant);
 }
 
-/** Uses the remembered token, or asks for one until it is good. */
+/** Whether requests are let in without a token from the page. */
+async function isBehindProxy() {
+  /** @type {Grant | null} */
+  const grant = await read("/v1/whoami", { expects: "access" }).catch(() => null);
+  if (grant) beginSession("", grant);
+  return grant !== null;
+}
+
+/** Uses the remembered token, or one that a proxy adds, or asks for one until it is good. */
 export async function signIn() {
   const notice = takeNotice();
-  if (!session.token) return askForToken(notice);
+  if (!session.token) return (await isBehindProxy()) || askForToken(notice);
   return identify(session.token).catch((error) => {
     if (hasCode(error.cause, "unauthorized")) forgetToken();
     return askForToken(error);

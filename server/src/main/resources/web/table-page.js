@@ -1,5 +1,6 @@
 // A table's page: its heading, its copies and its tabs.
 
+import { hasCode } from "./api.js";
 import { drawCopies } from "./copies.js";
 import { button, element, errorNote, remark } from "./dom.js";
 import { editsTab } from "./edits-tab.js";
@@ -55,7 +56,8 @@ export async function tablePage(tenant, name, wantedTab, left) {
   const uploads = uploadTabOf(new Table(tenant, name));
   const { table } = uploads;
   await table.refresh();
-  if (table.failure && !table.description) throw table.failure;
+  // A damaged table can still be dropped.
+  if (table.failure && !table.description && !hasCode(table.failure, "table_damaged")) throw table.failure;
   poll(() => table.refresh(), REFRESH_MILLIS, left);
 
   const onlyClashes = wantedTab === "clashes";
@@ -86,7 +88,9 @@ function top(table, labels, current) {
   const { name, description, failure } = table;
   const facts = description
     ? `${count(description.rows, "row")} · ${count(description.columns.length, "column")} · version ${description.version}`
-    : "No such table";
+    : failure
+      ? "Damaged"
+      : "No such table";
   const links = labels.map((label, index) =>
     element(
       "a",

@@ -2,6 +2,7 @@
 
 import { hasCode, read, write } from "./api.js";
 import { State } from "./store.js";
+import { tenantIds } from "./tenant-ids.js";
 import { inTurn } from "./timing.js";
 
 const MAX_SIGHTINGS = 600;
@@ -17,6 +18,22 @@ export function link(...names) {
 /** @param {string} tenant */
 export function tenantPath(tenant) {
   return `/v1/tenants/${encodeURIComponent(tenant)}`;
+}
+
+/**
+ * From now on, the page's writes under that name are meant for the tenant that has it now, unless it has met one before.
+ * @param {string} tenant
+ */
+export async function meetTenant(tenant) {
+  const path = tenantPath(tenant);
+  if (tenantIds.has(path)) return;
+  const { tenant_id: id } = await read(`${path}/id`, { expects: "tenant_id" });
+  if (!tenantIds.has(path)) tenantIds.set(path, id);
+}
+
+/** @param {string} tenant */
+export function forgetTenant(tenant) {
+  tenantIds.delete(tenantPath(tenant));
 }
 
 export class Table extends State {
@@ -108,7 +125,8 @@ export class Table extends State {
    * @param {string[]} keys
    * @returns {Promise<{version: number, rows: (Row | null)[]}>}
    */
-  lookUp(keys) {
+  async lookUp(keys) {
+    if (keys.length === 0) return { version: this.version, rows: [] };
     return read(`${this.path}/lookup`, { body: { keys, min_version: this.version } });
   }
 
@@ -128,6 +146,14 @@ export class Table extends State {
    */
   history(cursor, limit) {
     return read(`${this.path}/history`, { query: { cursor, limit } });
+  }
+
+  /**
+   * @param {number} version of an edit
+   * @returns {Promise<{key: string, op: string, row: Row | null}[]>}
+   */
+  async changesIn(version) {
+    return (await read(`${this.path}/changes`, { query: { after: version - 1, limit: 1 } })).changes;
   }
 
   /**

@@ -6,6 +6,7 @@ import { checkbox, choice, field, input, radio, select } from "./forms.js";
 import { cellsOfLine, MATCHES } from "./keys.js";
 import { readingFields, readingOptions } from "./reading-options.js";
 import { State, state } from "./store.js";
+import { FIELDS } from "./words.js";
 
 export const ON_CLASH = { edit: "Keep the edit", file: "Take the file's value", refuse: "Refuse the upload" };
 
@@ -138,7 +139,7 @@ export class UploadOptions extends State {
         "They are merged into the last file, and the others stay.",
       ),
       this.mode === "merge" &&
-        indented(field("Column that marks deleted rows", input(this, "deleteColumn", { placeholder: "None" }))),
+        indented(field(FIELDS.delete_column, input(this, "deleteColumn", { placeholder: "None" }))),
       choice(
         radio(this, "mode", "edits"),
         "An export that was changed by hand",
@@ -159,7 +160,7 @@ export class UploadOptions extends State {
         indented(field("Where the file changed them too", select(this.named, "on_clash", ON_CLASH))),
       choice(
         radio(this, "edits", "overwrite"),
-        "The file is the whole truth",
+        FIELDS.overwrite_edits,
         "It replaces all earlier edits. Those made from now on stay.",
       ),
       choice(
@@ -191,14 +192,13 @@ export class UploadOptions extends State {
         "div",
         "fields",
         field("Format", select(named, "format", { "": "CSV", parquet: "Parquet", jsonl: "JSON Lines" })),
-        !description &&
-          field("Key columns", input(named, "key", { placeholder: "The first" }), "Commas between several"),
+        !description && field(FIELDS.key, input(named, "key", { placeholder: "The first" }), "Commas between several"),
         !description && field("Keys match", select(named, "match", MATCHES)),
         (description ?? named).match === "cidr" && [
-          field("Column of last addresses", input(named, "range_end", { placeholder: "None" })),
-          field("Column of lengths or netmasks", input(named, "range_prefix", { placeholder: "None" })),
+          field(FIELDS.range_end, input(named, "range_end", { placeholder: "None" })),
+          field(FIELDS.range_prefix, input(named, "range_prefix", { placeholder: "None" })),
         ],
-        field("Expected rows", input(named, "expect_rows", { type: "number", min: 0, placeholder: "Any number" })),
+        field(FIELDS.expect_rows, input(named, "expect_rows", { type: "number", min: 0, placeholder: "Any number" })),
         field(
           "Repeated keys",
           select(named, "duplicates", { "": "Refuse the file", first: "Keep the first", last: "Keep the last" }),
@@ -208,7 +208,7 @@ export class UploadOptions extends State {
       description && choice(checkbox(named, "allow_shrink"), "Allow far fewer rows than before"),
       choice(checkbox(named, "allow_empty"), "Allow a file with no rows"),
       element("div", "stack renames", renames),
-      description && actions(button("Rename a column", () => this.#addRename())),
+      description && actions(button(FIELDS.rename, () => this.#addRename())),
     );
   }
 }

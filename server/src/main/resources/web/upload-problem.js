@@ -5,34 +5,12 @@ import { changesTable } from "./changes.js";
 import { actions, badge, button, element, errorNote, notice, paragraph, remark } from "./dom.js";
 import { lineOf } from "./files.js";
 import { brief, count, number } from "./format.js";
-import { messageOf } from "./words.js";
+import { FIELDS, messageOf, REMEDIES, withoutQuotes } from "./words.js";
 
-/** Offered when the server's message names the option. */
-const REMEDIES = [
-  ["duplicates", "first", "Keep the first of each key"],
-  ["duplicates", "last", "Keep the last of each key"],
-  ["allow_schema_change", "true", "Change the table's columns"],
-  ["allow_empty", "true", "Empty the table"],
-  ["on_conflict", "rebase", "Keep those edits on top"],
-  ["charset", "windows-1252", "Read as Windows-1252"],
-  ["charset", "utf-16le", "Read as UTF-16"],
-  ["allow_shrink", "true", "The file is whole"],
-  ["on_clash", "edit", "Keep the edits"],
-  ["on_clash", "file", "Take the file's values"],
-  ["trim", "true", "Remove the spaces"],
-  ["trim", "false", "Keep the spaces"],
-  ["escape", "backslash", "Read backslashes as escapes"],
-  ["quote", "none", "Read quotes as plain text"],
-  ["report_lines", "skip", "Leave such lines out"],
-  ["report_lines", "keep", "Keep it as a row"],
-  ["trailing_comments", "skip", "It starts a comment"],
-  ["trailing_comments", "keep", "Keep it as text"],
-  ["range_end", "none", "They are single addresses"],
-];
 /** Options whose value only the user knows. */
 const QUESTIONS = [
   ["columns", "Name the columns"],
-  ["rename", "Say which column was renamed"],
+  ["rename", FIELDS.rename],
   ["range_end", "Name the column of last addresses"],
   ["range_prefix", "Name the column of lengths"],
 ];
@@ -99,7 +77,7 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
   }
   if (error instanceof ApiError && error.problem.conflicts?.length) return conflictNote(error.problem);
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
-  const message = messageOf(error);
+  const message = error instanceof ApiError ? withoutQuotes(error.message) : "";
   const remedies = [...spelledRemedies(message), ...REMEDIES, ...(await separatorRemedies(file, options))].filter(
     ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
   );
@@ -116,7 +94,7 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
   return notice(
     "bad",
     line && code === "invalid_csv" ? `Line ${number(line)} can't be read` : "The upload stopped",
-    paragraph(message),
+    paragraph(messageOf(error)),
     line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
     buttons.length > 0 && actions(buttons),
   );

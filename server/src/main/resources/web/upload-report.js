@@ -100,9 +100,10 @@ function shapeNote({ created, key, match = "exact", columns }) {
 /**
  * @param {UploadResult & {dry_run?: boolean}} result
  * @param {Query} options
+ * @param {Content} rows
  * @param {...Content} cures offered if the edits are kept
  */
-export function clashNote({ clashes, dry_run: isPreview }, options, ...cures) {
+export function clashNote({ clashes, dry_run: isPreview }, options, rows, ...cures) {
   if (clashes === 0) return null;
   const kept = options.on_clash !== "file";
   const one = clashes === 1;
@@ -113,6 +114,7 @@ export function clashNote({ clashes, dry_run: isPreview }, options, ...cures) {
     "warn",
     `${count(clashes, "edited row")} ${clashed} with this file. ${outcome}`,
     paragraph(`The file changes what someone had edited by hand${kept ? ", and may be the older of the two" : ""}.`),
+    rows,
     kept && actions(...cures),
   );
 }

@@ -1,9 +1,9 @@
 // Takes one file through an upload: open it, send the file as its only part, commit, and follow it to its end.
 
-import { ApiError, authorization, failureOf, idempotencyKey, OutcomeUnknown, persist, read, write } from "./api.js";
+import { ApiError, authorization, failureOf, headersOfWrite, OutcomeUnknown, persist, read, write } from "./api.js";
 import { kindOf } from "./files.js";
 import { bytes, count, duration } from "./format.js";
-import { pause } from "./timing.js";
+import { pause, unlessAborted } from "./timing.js";
 
 const PROBED_ABOVE_BYTES = 32 << 20;
 /** Half of it is longer than any row that the server takes. */
@@ -40,18 +40,19 @@ export async function runUpload(table, file, options, onProgress, signal, newest
   const kind = await kindOf(file);
   if (kind === "workbook")
     throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
+  if (kind === "picture") throw new Error("This is a picture. Upload the table as a CSV, Parquet or JSON Lines file.");
   if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
   const fail = options.dry_run ? failHarmlessly : undefined;
-  const { path, base } = await open(table, options);
+  const { path, base } = await open(table, options, signal);
   const headers = {
     ...authorization(),
-    ...idempotencyKey(),
+    ...headersOfWrite(path),
     "Content-Type": "application/octet-stream",
     ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
     if (base > newestBase) throw new Overtaken(`The table has changed since version ${newestBase}.`);
-    await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal)).catch(failHarmlessly);
+    await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal), signal).catch(failHarmlessly);
     signal.throwIfAborted();
     // Once it is committed, an upload ends without the page, but a preview is of use to nobody else.
     if (!options.dry_run) dependents.delete(path);
@@ -79,15 +80,18 @@ function failHarmlessly(error) {
 /**
  * @param {import("./table.js").Table} table
  * @param {Query} options
+ * @param {AbortSignal} signal
  */
-async function open(table, options) {
+async function open(table, options, signal) {
   const headers = authorization();
-  const { upload, base } = await write("POST", `${table.path}/uploads`, { query: options, expects: "upload" }).catch(
-    failHarmlessly,
-  );
-  const path = `${table.path}/uploads/${upload}`;
-  dependents.set(path, headers);
-  return { path, base };
+  const call = { query: options, expects: "upload", givenUp: signal, startsOver: true };
+  const opening = write("POST", `${table.path}/uploads`, call).then(({ upload, base }) => {
+    const path = `${table.path}/uploads/${upload}`;
+    dependents.set(path, headers);
+    if (signal.aborted) abort(path).catch(() => {});
+    return { path, base };
+  }, failHarmlessly);
+  return unlessAborted(opening, signal);
 }
 
 /** @param {string} path */
@@ -106,7 +110,7 @@ function abort(path) {
  * @param {AbortSignal} signal
  */
 async function probe(table, file, options, signal) {
-  const { path } = await open(table, { ...options, dry_run: true });
+  const { path } = await open(table, { ...options, dry_run: true }, signal);
   try {
     await send(`${path}/parts/1`, authorization(), file.slice(0, PROBE_BYTES), () => {}, signal);
   } catch (error) {
@@ -116,7 +120,7 @@ async function probe(table, file, options, signal) {
     const { code, line = Infinity } = error.problem;
     if (code === "schema_mismatch" || code === "unknown_column" || line <= wholeLines) throw error;
   } finally {
-    await abort(path);
+    await unlessAborted(abort(path), signal);
   }
 }
 

@@ -1,0 +1,92 @@
+// Finding a row, a change or a table.
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import {
+  button,
+  cell,
+  cluster,
+  colleagueSets,
+  HOSTS,
+  name,
+  numberedRows,
+  openTable,
+  page,
+  press,
+  see,
+  storedRow,
+  tab,
+  table,
+  typeInto,
+  UNAVAILABLE,
+  visit,
+  writeToken,
+} from "./browser.js";
+
+export function finding() {
+  const find = (/** @type {string} */ text) => page.getByLabel("Find").fill(text);
+
+  it("finds a large table's rows by any cell, and says how far it has looked", async () => {
+    await openTable(numberedRows(100_500));
+    await find("nowhere");
+    await see("None of the first 100,000 rows holds “nowhere”");
+    await button("Search further").click();
+    await see("No row holds “nowhere”");
+    await find("V777");
+    await see(/rows among the first/);
+    assert.equal(await page.getByRole("gridcell", { name: /^v777/ }).count(), 100);
+    await button("Next page").click();
+    await button("Search further").click();
+    await see(/^111 rows$/);
+    assert.equal(await page.getByRole("gridcell", { name: /^v777/ }).count(), 11);
+  });
+
+  it("shows a key's row at once, and the other rows that hold it when asked", async () => {
+    await openTable(`${numberedRows(1500)}other,see k1234\n`);
+    await find("k1234");
+    await see(/^1 row$/);
+    await button("Search all columns").click();
+    await typeInto("see k1234", "changed");
+    await press("Enter");
+    await see("Saved as version 2");
+    assert.deepEqual(await page.getByRole("gridcell", { name: /^(v1234|changed)$/ }).allInnerTexts(), [
+      "v1234",
+      "changed",
+    ]);
+  });
+
+  it("finds and edits a row by its key while no builder answers, and lists the rows once one does", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await page.route(/\/rows\?|\/edits\/lookup$/, (route) => route.fulfill(UNAVAILABLE));
+    await visit(`#/tenants/acme/${name}`, writeToken);
+    assert.doesNotMatch(await page.locator(".note").innerText(), /idempotency/);
+    await find("web-1");
+    await typeInto("gold", "tin");
+    await press("Enter");
+    await see("Saved as version 2");
+    assert.equal((await storedRow("web-1")).tier, "tin");
+    await find("");
+    await page.unrouteAll();
+    await cell("bronze").waitFor();
+  });
+
+  it("names an edit's key and its author in the history, on a phone too", async (test) => {
+    await openTable();
+    await colleagueSets("web-2", { tier: "tin" });
+    const size = page.viewportSize();
+    test.after(() => size && page.setViewportSize(size));
+    await page.setViewportSize({ width: 375, height: 700 });
+    await tab("History");
+    const line = page.locator("tr").filter({ has: button("Inspect version 2") });
+    assert.match(await line.innerText(), /1 row written: web-2.*admin/s);
+  });
+
+  it("lists a dropped table, and leads to the history that restores it", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await cluster.call("DELETE", table);
+    await visit("#/tenants/acme", writeToken);
+    await page.getByText("Dropped tables").click();
+    await tab(`${name} See its history`);
+    await button("Restore version 1").waitFor();
+  });
+}
