@@ -3,8 +3,8 @@ package almanac.engine.build;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.RowParser;
+import almanac.format.codec.Chunk;
 import almanac.format.codec.ChunkBuffer;
-import almanac.format.keyed.Records;
 import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
@@ -26,7 +26,12 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
     /** Compares a frame that was packed before the previous file was at hand. */
     static Matched again(PackedFrame frame, TableView previous, Packing packing) {
         Handler handler = new Handler(packing, previous);
-        frame.read(records -> handler.accept(records.array(), records.limit(), 0));
+        ChunkBuffer rows = new ChunkBuffer();
+        frame.read(records -> {
+            rows.clear();
+            rows.addAll(records);
+            handler.accept(rows.chunk());
+        });
         return handler.finish();
     }
 
@@ -43,7 +48,7 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
     /** Packs a chunk's rows, after comparing them if it is given a view of the previous file. */
     public static final class Handler implements RowParser.Handler<Matched>, RowMatcher.Matches {
         private final RowPacker packer;
-        private final ChunkBuffer compared = new ChunkBuffer();
+
         private final @Nullable RowMatcher matcher;
         private final RoaringBitmap repeated = new RoaringBitmap();
 
@@ -58,13 +63,11 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
         }
 
         @Override
-        public void accept(byte[] records, int length, int rows) {
+        public void accept(Chunk rows) {
             if (matcher == null) {
-                packer.addAll(new Records(records, 0, length));
+                packer.add(rows);
             } else {
-                compared.clear();
-                compared.addAll(new Records(records, 0, length));
-                matcher.match(compared.chunk(), this, packer);
+                matcher.match(rows, this, packer);
             }
         }
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns files into records, on a builder's own cores and in bounded memory. Futures fail with {@code AlmanacException}; an
+ * Turns files into rows, on a builder's own cores and in bounded memory. Futures fail with {@code AlmanacException}; an
  * error in a file has {@code line} and {@code part}.
  */
 public interface RowParser {
@@ -64,8 +64,8 @@ public interface RowParser {
 
     /** Works on one chunk's rows, on the thread that parses them, while they are in its cache. */
     interface Handler<T> {
-        /** Takes at least one record, and about 128 KiB at most. It must not keep the array. */
-        void accept(byte[] records, int length, int rows);
+        /** Takes at least one row, and as a rule all. It must not keep the arrays. */
+        void accept(almanac.format.codec.Chunk rows);
 
         T finish();
 

@@ -13,6 +13,7 @@ import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
+import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.Records;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -128,11 +129,12 @@ final class FakeParser implements RowParser {
         }
 
         private <T> Chunk<T> parse(List<String> lines, long firstLine, Schema schema, Handler<T> handler) {
-            for (int from = 0; from < lines.size(); from += 2) {
-                List<String> frame = lines.subList(from, Math.min(lines.size(), from + 2));
-                Encoder records = new Encoder();
-                frame.forEach(line -> parse(line, schema, records));
-                handler.accept(records.array(), records.size(), frame.size());
+            Encoder records = new Encoder();
+            lines.forEach(line -> parse(line, schema, records));
+            ChunkBuffer rows = new ChunkBuffer();
+            rows.addAll(Records.of(records));
+            if (rows.rows() > 0) {
+                handler.accept(rows.chunk());
             }
             return new Chunk<>(
                     handler.finish(),

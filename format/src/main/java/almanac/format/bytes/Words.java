@@ -39,6 +39,16 @@ public final class Words {
         return (~(-1L << (count << 3)) | (7 - count) >> 31) & ~(count >> 31);
     }
 
+    /** Quicker than the library's call for a few bytes. It may write over 16 in any case. */
+    public static void copy(byte[] source, int from, byte[] target, int to, int length) {
+        if (length <= 2 * Long.BYTES && from <= source.length - 2 * Long.BYTES) {
+            set(target, to, get(source, from));
+            set(target, to + Long.BYTES, get(source, from + Long.BYTES));
+        } else {
+            System.arraycopy(source, from, target, to, length);
+        }
+    }
+
     /** Quicker than the library's call for a few bytes. */
     public static boolean areEqual(byte[] one, int at, byte[] other, int otherAt, int length) {
         return length <= Long.BYTES

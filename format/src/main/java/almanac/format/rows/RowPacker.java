@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Packs rows into frames. Rows that are added one by one are gathered first. One thread at a time. */
 public final class RowPacker {
     /**
-     * Holds the records of a parser's usual chunk, with their bounds. It also decides the numbers of an {@link RowFile#upgrade
+     * Holds a parser's usual chunk. It also decides the numbers of an {@link RowFile#upgrade
      * upgraded} file's rows, which saved parts refer to.
      */
-    private static final int GATHERED_BYTES = 8 << 20;
+    private static final int GATHERED_BYTES = 5 << 20;
 
     /** Megabytes of buffers, which serve chunk after chunk. */
     private record Scratch(ChunkBuffer gathered, ChunkPacker packer) {}
@@ -49,7 +49,9 @@ public final class RowPacker {
 
     /** Adds all the records that are left. */
     public void addAll(Records records) {
-        gathering().addAll(records);
+        while (records.next()) {
+            gathering().add(records);
+        }
     }
 
     /** Rows are sorted only within their frame, so what is added later stays behind what was added so far. */
@@ -74,10 +76,11 @@ public final class RowPacker {
     }
 
     private ChunkBuffer gathering() {
-        if (scratch().gathered().bytes() >= GATHERED_BYTES) {
+        ChunkBuffer gathered = scratch().gathered();
+        if (gathered.textBytes() >= GATHERED_BYTES || gathered.isCrowded()) {
             endFrame();
         }
-        return scratch().gathered();
+        return gathered;
     }
 
     private void pack(Chunk chunk) {

@@ -4,7 +4,6 @@ import almanac.engine.port.CsvLayout;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** For each column of a table's key and each stored cell, its place in a file's rows.
@@ -31,12 +30,5 @@ public record Places(
 
     private static int[] placesOf(List<String> columns, List<String> names) {
         return columns.stream().mapToInt(name -> Schema.indexOf(names, name)).toArray();
-    }
-
-    /** Whether a row's values come just as a record has them: the key as it is, and then the cells. */
-    boolean areAsStored() {
-        return kind == null
-                && key[0] == 0
-                && IntStream.range(0, cells.length).allMatch(cell -> cells[cell] == cell + 1);
     }
 }

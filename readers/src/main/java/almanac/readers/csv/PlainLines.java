@@ -1,104 +1,109 @@
 package almanac.readers.csv;
 
+import almanac.engine.core.Limits;
+import almanac.format.codec.ChunkBuffer;
+
 /**
- * The quick way for most lines of most files: short, without quotes, and with the cells in the stored order, the key first. Such a
- * line is its own record once each separator has been replaced by the length of the next cell. It stops at any other line, and
- * leaves all judgement to {@link RowReader}.
+ * The quick way for most lines of most files: those without quotes, whose key is stored as it is written. It only notes where
+ * their cells are. It stops at any other line, and leaves all judgement to {@link RowReader}.
  */
 final class PlainLines {
-    /** So every length takes one byte. */
-    private static final int MAX_LINE_BYTES = 128;
-
-    private static final int STEP_BYTES = 4 * Long.BYTES;
+    private static final int STEP_BYTES = Long.SIZE;
+    private static final int FIELDS_AT_ONCE = 4096;
 
     private final byte[] text;
-    private final int validEnd;
-    private final int cells;
+    private final int lastStep;
     private final byte separator;
-    private final long separators;
     private final ReportLines report;
+
+    /** For each of the file's columns, where its field is among a row's bounds. */
+    private final int[] places;
+
     private int position;
-    private int lines;
 
     /** @param validEnd up to here the text is known to be UTF-8 */
-    PlainLines(byte[] text, int validEnd, Header header) {
+    PlainLines(byte[] text, int validEnd, Header header, Places columns) {
         this.text = text;
-        this.validEnd = validEnd;
-        this.cells = header.names().size();
+        this.lastStep = validEnd - STEP_BYTES - 1;
         this.separator = header.separator();
-        this.separators = Words.repeat(separator);
         this.report = header.reportLines();
-    }
-
-    /** Writes the records of the plain lines that start at {@code from}, until one ends at or past the limit. Returns where. */
-    int write(int from, byte[] target, int targetStart, int limit) {
-        position = from;
-        lines = 0;
-        int at = targetStart;
-        for (int end; at < limit && (end = writeLine(target, at)) > 0; at = end) {
-            lines++;
+        places = new int[header.names().size()];
+        for (int cell = 0; cell < columns.cells().length; cell++) {
+            places[columns.cells()[cell]] = 2 * (cell + 1);
         }
-        return at;
     }
 
-    /** After the last line that was written. */
+    /** Adds some of the plain lines that start at {@code from}, and returns how many. */
+    int add(int from, ChunkBuffer rows) {
+        position = from;
+        int most = Math.ceilDiv(FIELDS_AT_ONCE, places.length);
+        int lines = from > lastStep || text[from] == '"'
+                ? 0
+                : scan(rows.reserve(most * places.length), rows.boundsEnd(), most);
+        rows.addInPlace(text, lines, places.length);
+        return lines;
+    }
+
+    /** After the last line that was added. */
     int position() {
         return position;
     }
 
-    int lines() {
-        return lines;
-    }
-
-    /** Returns the record's end, or 0 if the line isn't plain. */
-    private int writeLine(byte[] target, int record) {
-        int line = position;
-        if (line + MAX_LINE_BYTES >= validEnd || (text[line] & 0xff) <= ' ' || report.mayStartAt(text, line)) {
-            return 0;
-        }
-        int copy = record + 2;
-        int step = 0;
-        int stops = copyStep(line, target, copy);
-        int lengthAt = record;
-        int stop = -1;
-        int found = 0;
-        byte last;
-        do {
-            while (stops == 0) {
-                step += STEP_BYTES;
-                if (step == MAX_LINE_BYTES) {
-                    return 0;
-                }
-                stops = copyStep(line + step, target, copy + step);
+    private int scan(int[] bounds, int row, int most) {
+        byte[] text = this.text;
+        int[] places = this.places;
+        byte separator = this.separator;
+        int start = position;
+        int step = start - STEP_BYTES;
+        long stops = 0;
+        for (int lines = 0; ; lines++, row += 2 * places.length) {
+            int line = start;
+            position = line;
+            if (lines == most || report.mayStartAt(text, line)) {
+                return lines;
             }
-            int start = stop + 1;
-            stop = step + Integer.numberOfTrailingZeros(stops);
-            stops &= stops - 1;
-            target[lengthAt] = (byte) (stop - start);
-            lengthAt = copy + stop;
-            last = text[line + stop];
-            found++;
-        } while (last == separator);
-        int breakBytes = last == '\n' ? 1 : last == '\r' && text[line + stop + 1] == '\n' ? 2 : 0;
-        if (found != cells || breakBytes == 0 || target[record] == 0) {
-            return 0;
+            int column = 0;
+            byte last;
+            do {
+                while (stops == 0) {
+                    step = Math.max(start, step + STEP_BYTES);
+                    if (step > lastStep) {
+                        return lines;
+                    }
+                    stops = stopsAt(text, step, Words.repeat(separator));
+                }
+                int stop = step + Long.numberOfTrailingZeros(stops);
+                stops &= stops - 1;
+                int field = row + places[column++];
+                bounds[field] = start;
+                bounds[field + 1] = stop;
+                last = text[stop];
+                start = stop + 1;
+            } while (last == separator && column < places.length);
+            if (last == '\r' && text[start] == '\n') {
+                start++;
+                stops &= stops - 1;
+            } else if (last != '\n') {
+                return lines;
+            }
+            if (column < places.length
+                    || start - line > Limits.ROW_BYTES
+                    || !isOrdinaryKey(bounds[row], bounds[row + 1])) {
+                return lines;
+            }
         }
-        target[record + 1] = (byte) (stop - target[record]);
-        position = line + stop + breakBytes;
-        return copy + stop;
     }
 
-    /** Returns a bit for each of the copied bytes that is a separator, a quote or a control character. */
-    private int copyStep(int from, byte[] target, int to) {
-        return copyWord(from, target, to)
-                | copyWord(from + 8, target, to + 8) << 8
-                | copyWord(from + 16, target, to + 16) << 16
-                | copyWord(from + 24, target, to + 24) << 24;
+    private boolean isOrdinaryKey(int start, int end) {
+        return end > start && end - start <= Limits.KEY_BYTES && (text[start] & 0xff) > ' ';
     }
 
-    private int copyWord(int from, byte[] target, int to) {
-        long word = Words.get(text, from);
-        Words.set(target, to, word);
-        return Words.stops(word, separators);
+    /** A bit for each of a step's bytes that is a separator, a quote or a control character. */
+    private static long stopsAt(byte[] text, int step, long separators) {
+        long stops = 0;
+        for (int at = 0; at < STEP_BYTES; at += Long.BYTES) {
+            stops |= (long) Words.stops(Words.get(text, step + at), separators) << at;
+        }
+        return stops;
     }
 }

@@ -3,6 +3,7 @@ package almanac.readers.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Limits;
+import almanac.format.codec.Chunk;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -14,7 +15,7 @@ import java.nio.charset.CoderResult;
  */
 final class RecordScanner {
     /** Room that the array must have after the text, for a sentinel and for reading whole words. */
-    static final int PADDING_BYTES = 32;
+    static final int PADDING_BYTES = Chunk.SLACK_BYTES;
     /** No row within the limit takes more text than this, even if all of it is escaped quotes. */
     static final int RECORD_TEXT_BYTES = 2 * Limits.ROW_BYTES + (64 << 10);
 

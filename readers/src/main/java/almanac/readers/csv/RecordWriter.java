@@ -6,15 +6,14 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyKind;
+import almanac.format.codec.ChunkBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks rows against the limits and writes them as records, whatever kind of file they come from. One thread. */
+/** Checks rows against the limits and adds them to a chunk, whatever kind of file they come from. One thread. */
 public final class RecordWriter {
-    /** Room needed after a row's text, and after a written record. */
-    public static final int PADDING_BYTES = RecordScanner.PADDING_BYTES;
 
     private final Places places;
     private final int key;
@@ -25,7 +24,7 @@ public final class RecordWriter {
     private final Encoder storedKey = new Encoder();
     private final @Nullable SplitRanges splitRanges;
     private int keyBytes;
-    private int valueBytes;
+    private int contentBytes;
 
     /** The caller keeps in the arrays where each of the current row's values is. */
     public RecordWriter(Places places, int[] starts, int[] lengths) {
@@ -38,52 +37,45 @@ public final class RecordWriter {
         splitRanges = places.doubtsRanges() ? new SplitRanges(places, starts, lengths) : null;
     }
 
-    /** Returns what is wrong with the row, or null if it may now be written. */
+    /** Returns what is wrong with the row, or null if it may now be added. */
     public @Nullable String measure(byte[] text) {
-        int contentBytes = 0;
-        int lengthBytes = 0;
+        contentBytes = 0;
         for (int cell : cells) {
-            int length = lengths[cell];
-            contentBytes += length;
-            lengthBytes += length < 0x80 ? 1 : Encoder.numberBytes(length);
+            contentBytes += lengths[cell];
         }
-        valueBytes = contentBytes + lengthBytes;
         keyBytes = kind == null ? lengths[key] : storeKey(kind, text);
         return keyBytes == 0 || keyBytes > Limits.KEY_BYTES || keyBytes + contentBytes > Limits.ROW_BYTES
                 ? flaw(text)
                 : null;
     }
 
-    /** No less than {@link #write} needs. */
-    public int roomNeeded() {
-        return keyBytes + valueBytes + PADDING_BYTES;
-    }
-
-    /** Writes the record of the row that was last measured, and returns the position after it. */
-    public int write(byte[] text, byte[] target, int position) {
-        int at = Encoder.putNumber(target, position, keyBytes);
-        at = Encoder.putNumber(target, at, valueBytes);
+    /** Adds a copy of the row that was last measured, and returns about the bytes of its record. */
+    public int add(byte[] text, ChunkBuffer rows) {
         if (kind == null) {
-            at = copy(text, starts[key], keyBytes, target, at);
+            rows.addField(text, starts[key], starts[key] + keyBytes);
         } else {
-            System.arraycopy(storedKey.array(), 0, target, at, keyBytes);
-            at += keyBytes;
+            rows.addField(storedKey.array(), 0, keyBytes);
         }
         for (int cell : cells) {
-            int length = lengths[cell];
-            at = copy(text, starts[cell], length, target, Encoder.putNumber(target, at, length));
+            rows.addField(text, starts[cell], starts[cell] + lengths[cell]);
         }
-        return at;
+        rows.endRow();
+        return 2 + keyBytes + cells.length + contentBytes;
     }
 
-    private static int copy(byte[] text, int start, int length, byte[] target, int position) {
-        if (length <= 2 * Long.BYTES) {
-            Words.set(target, position, Words.get(text, start));
-            Words.set(target, position + Long.BYTES, Words.get(text, start + Long.BYTES));
-        } else {
-            System.arraycopy(text, start, target, position, length);
+    /** The same for a text that holds all of the chunk's rows. It isn't copied, unless keys have a stored form of their own. */
+    void addInPlace(byte[] text, ChunkBuffer rows) {
+        if (kind != null) {
+            add(text, rows);
+            return;
         }
-        return position + length;
+        int[] bounds = rows.reserve(1 + cells.length);
+        for (int field = 0, at = rows.boundsEnd(); field <= cells.length; field++) {
+            int column = field == 0 ? key : cells[field - 1];
+            bounds[at++] = starts[column];
+            bounds[at++] = starts[column] + lengths[column];
+        }
+        rows.addInPlace(text, 1, 1 + cells.length);
     }
 
     /** Returns its bytes, or those of a spelling that is over the limit, by which no lookup could ask for it, or 0. */

@@ -1,11 +1,12 @@
 package almanac.readers.csv;
 
 import almanac.engine.port.SkippedLines;
+import almanac.format.codec.ChunkBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of one chunk, checks them, and writes each as a base record. Methods throw {@link CsvFault}. */
+/** Reads the rows of one chunk, and checks them. Methods throw {@link CsvFault}. */
 public final class RowReader implements RowSource {
-    /** Room needed after the text, and after a written record. */
+    /** Room needed after the text. */
     public static final int PADDING_BYTES = RecordScanner.PADDING_BYTES;
 
     public record Columns(Header header, Places places) {}
@@ -40,8 +41,8 @@ public final class RowReader implements RowSource {
         starts = scanner.starts;
         lengths = scanner.lengths;
         writer = new RecordWriter(columns.places(), starts, lengths);
-        plain = ordinaryCells > 0 && columns.places().areAsStored()
-                ? new PlainLines(text, scanner.validEnd(), header)
+        plain = ordinaryCells > 0 && columns.places().kind() == null
+                ? new PlainLines(text, scanner.validEnd(), header, columns.places())
                 : null;
     }
 
@@ -63,18 +64,12 @@ public final class RowReader implements RowSource {
         }
     }
 
-    /**
-     * Writes the records of any {@link PlainLines} that come next, one for each line that it adds to {@link #lines}, and returns the
-     * position after them. The last starts before the limit, and the array must be a good deal longer than that.
-     */
     @Override
-    public int writePlain(byte[] target, int position, int limit) {
-        if (plain == null) {
-            return position;
+    public void addPlain(ChunkBuffer rows) {
+        if (plain != null) {
+            int lines = plain.add(scanner.position(), rows);
+            scanner.skip(lines, plain.position());
         }
-        int end = plain.write(scanner.position(), target, position, limit);
-        scanner.skip(plain.lines(), plain.position());
-        return end;
     }
 
     @Override
@@ -93,13 +88,8 @@ public final class RowReader implements RowSource {
     }
 
     @Override
-    public int roomNeeded() {
-        return writer.roomNeeded();
-    }
-
-    @Override
-    public int write(byte[] target, int position) {
-        return writer.write(text, target, position);
+    public void addTo(ChunkBuffer rows) {
+        writer.addInPlace(text, rows);
     }
 
     private void measure() {

@@ -1,6 +1,7 @@
 package almanac.readers.csv;
 
 import almanac.engine.port.SkippedLines;
+import almanac.format.codec.ChunkBuffer;
 
 /** The rows of one chunk of a file, in any format. Methods throw {@link CsvFault}. Parquet's lines are its rows. */
 public interface RowSource {
@@ -17,14 +18,8 @@ public interface RowSource {
 
     int linesBeforeRow();
 
-    /** No less than {@link #write} needs. */
-    int roomNeeded();
+    void addTo(ChunkBuffer rows);
 
-    /** Writes the row's record and returns the position after it. */
-    int write(byte[] target, int position);
-
-    /** A shortcut that may write the next rows at once, one for each line that it adds to {@link #lines}. */
-    default int writePlain(byte[] target, int position, int limit) {
-        return position;
-    }
+    /** A shortcut that may add the next rows at once, one for each line that it adds to {@link #lines}. */
+    default void addPlain(ChunkBuffer rows) {}
 }

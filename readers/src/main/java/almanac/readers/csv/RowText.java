@@ -3,6 +3,7 @@ package almanac.readers.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Limits;
+import almanac.format.codec.ChunkBuffer;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -102,12 +103,9 @@ public final class RowText {
         }
     }
 
-    public int roomNeeded() {
-        return writer.roomNeeded();
-    }
-
-    public int write(byte[] target, int position) {
-        return writer.write(text, target, position);
+    /** Returns about the bytes of its record. */
+    public int addTo(ChunkBuffer rows) {
+        return writer.add(text, rows);
     }
 
     private void checkText(int column) {
@@ -125,8 +123,8 @@ public final class RowText {
         if (bytes > Limits.ROW_BYTES + LONGEST_NUMBER_BYTES - size) {
             throw new CsvFault(0, "the row is over the limit of " + Limits.ROW_BYTES + " bytes. Shorten it.");
         }
-        if (size + bytes + RecordWriter.PADDING_BYTES > text.length) {
-            text = Arrays.copyOf(text, 2 * (size + bytes) + RecordWriter.PADDING_BYTES);
+        if (size + bytes > text.length) {
+            text = Arrays.copyOf(text, 2 * (size + bytes));
         }
     }
 }

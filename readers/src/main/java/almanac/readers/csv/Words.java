@@ -21,10 +21,6 @@ final class Words {
         return (long) LONGS.get(array, position);
     }
 
-    static void set(byte[] array, int position, long word) {
-        LONGS.set(array, position, word);
-    }
-
     static long matches(long word, long repeated) {
         long difference = word ^ repeated;
         return (difference - ONES) & ~difference & TOPS;

@@ -1,6 +1,7 @@
 package almanac.readers.parquet;
 
 import almanac.engine.core.Problem;
+import almanac.format.codec.ChunkBuffer;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Places;
 import almanac.readers.csv.RowSource;
@@ -110,14 +111,7 @@ public final class GroupRows implements RowSource {
     }
 
     @Override
-    public int roomNeeded() {
-        return row.roomNeeded();
-    }
-
-    @Override
-    public int write(byte[] target, int position) {
-        int end = row.write(target, position);
-        chunkBytes += end - position;
-        return end;
+    public void addTo(ChunkBuffer rows) {
+        chunkBytes += row.addTo(rows);
     }
 }

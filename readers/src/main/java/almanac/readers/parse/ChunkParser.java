@@ -3,19 +3,17 @@ package almanac.readers.parse;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
+import almanac.format.codec.ChunkBuffer;
 import almanac.readers.csv.RowReader;
 import almanac.readers.csv.RowSource;
 import almanac.readers.csv.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Turns chunks of a file into records, a frame's worth at a time. Each thread has its own, and uses its buffers again. */
+/** Finds the rows in chunks of a file. Each thread has its own, and uses its buffers again. */
 final class ChunkParser {
     /** A chunk whose rows take more than one line this often has the lines of only its first rows. */
     private static final int MAX_JUMPS = 1024;
-
-    private static final int BATCH_BYTES = 128 << 10;
 
     private static final ThreadLocal<ChunkParser> PARSERS = ThreadLocal.withInitial(ChunkParser::new);
 
@@ -28,7 +26,7 @@ final class ChunkParser {
     }
 
     private byte[] text = new byte[0];
-    private byte[] records = new byte[2 * BATCH_BYTES];
+    private final ChunkBuffer found = new ChunkBuffer();
 
     static ChunkParser ofThread() {
         return PARSERS.get();
@@ -47,8 +45,7 @@ final class ChunkParser {
         List<LineNumbers.Jump> jumps = new ArrayList<>();
         int rowsWithLines = Integer.MAX_VALUE;
         int rows = 0;
-        int handedOver = 0;
-        int position = 0;
+        found.clear();
         for (int expectedLine = -1; reader.next(); expectedLine++) {
             if (reader.linesBeforeRow() != expectedLine) {
                 expectedLine = reader.linesBeforeRow();
@@ -58,24 +55,20 @@ final class ChunkParser {
                     rowsWithLines = Math.min(rowsWithLines, rows);
                 }
             }
-            if (records.length - position < reader.roomNeeded()) {
-                records = Arrays.copyOf(records, BATCH_BYTES + reader.roomNeeded());
-            }
-            position = reader.write(records, position);
+            reader.addTo(found);
             rows++;
             if (reader.lines() == expectedLine + 1) {
-                position = reader.writePlain(records, position, BATCH_BYTES);
+                reader.addPlain(found);
                 rows += reader.lines() - 1 - expectedLine;
                 expectedLine = reader.lines() - 1;
             }
-            if (position >= BATCH_BYTES) {
-                handler.accept(records, position, rows - handedOver);
-                handedOver = rows;
-                position = 0;
+            if (found.isCrowded()) {
+                handler.accept(found.chunk());
+                found.clear();
             }
         }
-        if (position > 0) {
-            handler.accept(records, position, rows - handedOver);
+        if (found.rows() > 0) {
+            handler.accept(found.chunk());
         }
         LineNumbers lines = new LineNumbers(jumps, Math.min(rows, rowsWithLines));
         return new Parsed<>(new RowParser.Chunk<>(handler.finish(), rows, lines), reader.lines(), reader.skipped());

@@ -3,6 +3,7 @@ package almanac.readers.parse;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.format.cells.Schema;
+import almanac.format.codec.ChunkBuffer;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Places;
 import almanac.readers.csv.RowSource;
@@ -107,13 +108,8 @@ final class JsonRows implements RowSource {
     }
 
     @Override
-    public int roomNeeded() {
-        return row.roomNeeded();
-    }
-
-    @Override
-    public int write(byte[] target, int position) {
-        return row.write(target, position);
+    public void addTo(ChunkBuffer rows) {
+        row.addTo(rows);
     }
 
     private void readRow() {

@@ -13,6 +13,7 @@ import almanac.format.cells.Cells;
 import almanac.format.cells.IpPrefixes;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
+import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.Records;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Places;
@@ -32,10 +33,9 @@ final class RangeRows implements RowSource {
     private final int mostChunkBytes;
     private final RowText text;
 
-    private final Deque<byte[]> batches = new ArrayDeque<>();
-    private final Deque<List<String>> rows = new ArrayDeque<>();
     private final Deque<String> prefixes = new ArrayDeque<>();
     private LineNumbers lines = LineNumbers.NONE;
+    private Records written = Records.of(new byte[0]);
     private List<String> row = List.of();
     private int rowsTaken;
     /** 0 if it isn't known. */
@@ -71,14 +71,14 @@ final class RangeRows implements RowSource {
     }
 
     /** Takes the file's next chunk, once it has no more of the last. */
-    void take(RowParser.Chunk<List<byte[]>> chunk) {
-        batches.addAll(chunk.value());
+    void take(RowParser.Chunk<byte[]> chunk) {
+        written = Records.of(chunk.value());
         lines = chunk.lines();
         rowsTaken = 0;
     }
 
     boolean hasMore() {
-        return !prefixes.isEmpty() || !rows.isEmpty() || !batches.isEmpty();
+        return !prefixes.isEmpty() || written.end() < written.limit();
     }
 
     void startChunk() {
@@ -118,24 +118,13 @@ final class RangeRows implements RowSource {
     }
 
     @Override
-    public int roomNeeded() {
-        return text.roomNeeded();
-    }
-
-    @Override
-    public int write(byte[] target, int position) {
-        int end = text.write(target, position);
-        chunkBytes += end - position;
-        return end;
+    public void addTo(ChunkBuffer expanded) {
+        chunkBytes += text.addTo(expanded);
     }
 
     private void nextRange() {
-        if (rows.isEmpty()) {
-            for (Records at = Records.of(batches.remove()); at.next(); ) {
-                rows.add(asWritten.row(new String(at.key(), UTF_8), Cells.decode(at.value())));
-            }
-        }
-        row = rows.remove();
+        written.next();
+        row = asWritten.row(new String(written.key(), UTF_8), Cells.decode(written.value()));
         line = lines.lineOf(rowsTaken++);
         String key = row.get(asWritten.keyIndex());
         int dash = other == asWritten.keyIndex() ? key.indexOf('-') : -1;

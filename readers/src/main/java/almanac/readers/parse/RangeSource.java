@@ -2,9 +2,10 @@ package almanac.readers.parse;
 
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser;
+import almanac.format.bytes.Encoder;
 import almanac.format.cells.Schema;
-import java.util.ArrayList;
-import java.util.Arrays;
+import almanac.format.codec.Chunk;
+import almanac.format.keyed.Records;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,10 +48,7 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     }
 
     private record Expanding<T>(
-            RowParser.Reading<List<byte[]>> written,
-            RangeRows rows,
-            Supplier<RowParser.Handler<T>> handlers,
-            Lanes lanes)
+            RowParser.Reading<byte[]> written, RangeRows rows, Supplier<RowParser.Handler<T>> handlers, Lanes lanes)
             implements RowParser.Reading<T> {
         @Override
         public CompletableFuture<Optional<RowParser.Chunk<T>>> next() {
@@ -79,17 +77,19 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
         }
     }
 
-    private static final class Keeping implements RowParser.Handler<List<byte[]>> {
-        private final List<byte[]> batches = new ArrayList<>();
+    private static final class Keeping implements RowParser.Handler<byte[]> {
+        private final Encoder records = new Encoder();
 
         @Override
-        public void accept(byte[] records, int length, int rows) {
-            batches.add(Arrays.copyOf(records, length));
+        public void accept(Chunk rows) {
+            for (int row = 0; row < rows.rows(); row++) {
+                Records.write(rows.field(row, 0), rows.cells(row), records);
+            }
         }
 
         @Override
-        public List<byte[]> finish() {
-            return batches;
+        public byte[] finish() {
+            return records.toBytes();
         }
     }
 }

@@ -16,9 +16,8 @@ import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.RowParser.Source;
 import almanac.engine.protocol.Duplicates;
-import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
-import almanac.format.keyed.Records;
+import almanac.format.codec.Chunk;
 import almanac.readers.options.CsvOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -118,11 +118,11 @@ final class Uploads {
         private final List<List<String>> rows = new ArrayList<>();
 
         @Override
-        public void accept(byte[] records, int length, int count) {
-            for (Records at = new Records(records, 0, length); at.next(); ) {
-                rows.add(Stream.concat(Stream.of(new String(at.key(), UTF_8)), Cells.decode(at.value()).stream())
-                        .toList());
-            }
+        public void accept(Chunk chunk) {
+            IntStream.range(0, chunk.rows())
+                    .forEach(row -> rows.add(IntStream.range(0, chunk.fields())
+                            .mapToObj(field -> new String(chunk.field(row, field), UTF_8))
+                            .toList()));
         }
 
         @Override
