@@ -1,7 +1,7 @@
 # A pack with no sound replica keeps erasures pending
 
-Names: full-4
-State: open
+Names: damaged-pack-holds-up-erasures, full-4
+State: fixed
 
 ## Who found it
 
@@ -15,29 +15,28 @@ With one store node, one byte of a pack was changed, and its table's tenant dele
 
 A claim's packs are joined only if all can be read, and an erasure ends only once every earlier claim is joined and rewritten. Whose shares a damaged pack or segment holds is written in that object.
 
-## Fix of a part
+## Fix
 
 A third model made the sound packs erasable. They are now joined with a gap for the damaged one, which stays, and is read from there if its errors pass. So only what lies in the damaged object itself is left.
 
 That segment gets a name that no other put has. Under the usual one, it could take the place of a whole segment by another cleaner, which has then deleted the packs.
 
-## What stays open
+A fourth model made the owners known without the object. When a claim ends, its committer saves a copy of all its shares' trailers, `ShareList`. A pack or segment that can't be rewritten now holds up only the erasures that have a share in it, and is deleted once all its shares are purged.
 
-Every erasure from that claim on stays pending, which is true: the object may hold the rows. These ways out were weighed, and each gives up something worse.
+An erasure whose rows do lie in the damaged object, beside another table's, stays pending, which is true. So does every later one if the claim has no list: it is an earlier release's, its committer stopped before the claim ended, or the store was full.
 
 | Way | Why not |
 |---|---|
 | Count the erasure as done | A wrong answer |
 | Delete the object once no current snapshot names it | Other tables' histories may have sound files in it, and a read error may still pass |
 | Save its sound blocks, and delete it | A share's owner is in its trailer, and trailers are found from the end. Behind a bad block they can only be guessed among users' bytes, and one that is lost leaves a share that can be neither kept nor zeroed |
-| Prove that the purged table has no share in it | Nothing but the object records whose shares it has |
-
-It waits until no table names the claim and the history has passed it, as read from the code.
+| Read only the trailers, by small ranges | It would pass the test, whose damage is one byte. A real bad block nearly always holds a trailer |
+| Let the cleaner write the list as it joins the packs | It can't read a pack that is damaged by then, and a late put would outdate the list |
 
 ## Cost
 
-A pack that is mended after its claim was joined stays an object of its own.
+One more object for each claim, of about 15 bytes for each commit, and one more listing in the cleaner's round. A pack that is mended after its claim was joined stays an object of its own.
 
 ## Tests
 
-`ErasedBytesTest.soundPacksAreErasedBesideOneThatCannotBeRead` failed before the fix. `TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged` is expected to fail.
+`TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged`, and in `ErasedBytesTest`, `soundPacksAreErasedBesideOneThatCannotBeRead` and `damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged`. All fail without the fix.

@@ -19,6 +19,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.ShareList;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
@@ -162,7 +163,8 @@ public final class Cleaner {
         Map<Long, List<Listed>> remnants = window.of(Remnant.PREFIX);
         thinning.learn(remnants, window.of(RUNS), window::covers);
         Map<Long, List<Listed>> runs = joined(List.of(remnants, window.of(RUNS)));
-        Map<Long, List<Listed>> lasting = joined(List.of(segments, packs, runs));
+        Map<Long, List<Listed>> lasting =
+                joined(List.of(segments, packs, runs, Listings.byOwner(node, ShareList.PREFIX)));
         Map<Long, List<Listed>> bases = window.of(BASES);
         Map<Long, List<Listed>> parts = window.of(PARTS);
         if (!advanceHorizon()) {
@@ -261,13 +263,15 @@ public final class Cleaner {
         List<Versioned<Erasure>> erasures = look.erasures();
         // A claim is numbered by the revision that opened it, and one that still has packs may have purged rows in
         // them.
-        long firstWithPacks = folder.due(look.packs()).stream().reduce(Long.MAX_VALUE, Math::min);
+        long firstWithPacks = folder.firstAwaited(look.packs());
         eraser.dropSuperseded(erasures, look.segments());
-        boolean packsAreSeen = eraser.eraseLeftOut(erasures, folder.leftOut(look.packs())) && look.hasAllPacks();
+        List<Listed> stuckPacks = new ArrayList<>(folder.stuck(look.packs()));
+        stuckPacks.addAll(eraser.eraseLeftOut(erasures, folder.leftOut(look.packs())));
         eraser.eraseShares(
                 erasures,
                 look.segments(),
-                erasure -> packsAreSeen && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
+                stuckPacks,
+                erasure -> look.hasAllPacks() && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         eraser.forget(erasures, look.horizon());
     }

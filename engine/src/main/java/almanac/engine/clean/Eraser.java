@@ -124,11 +124,13 @@ final class Eraser {
      * that are done count too, since a late put may bring a segment that they have not seen.
      *
      * @param segments listed after these erasures were recorded, and after the packs
-     * @param mayEnd whether an erasure has nothing left outside these segments
+     * @param stuckPacks those whose shares can't be erased now
+     * @param mayEnd whether an erasure has nothing left outside these segments and packs
      */
     void eraseShares(
             List<Versioned<Erasure>> erasures,
             Map<Long, List<Listed>> segments,
+            List<Listed> stuckPacks,
             Predicate<Versioned<Erasure>> mayEnd,
             long untilMillis) {
         if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
@@ -166,10 +168,13 @@ final class Eraser {
                 });
             }
         });
-        if (left.isEmpty()) {
-            List<Versioned<Erasure>> ended = pass.stream()
+        if (!isMidway) {
+            List<Listed> stuck = new ArrayList<>(stuckPacks);
+            left.forEach(claim -> stuck.addAll(segments.getOrDefault(claim, List.of())));
+            List<Versioned<Erasure>> ready = pass.stream()
                     .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
                     .toList();
+            List<Versioned<Erasure>> ended = new Obstacles(scheduler, store).unhindered(ready, stuck, choice);
             Tasks.forEach(
                     scheduler,
                     ended.size(),
@@ -183,9 +188,9 @@ final class Eraser {
      * Erases shares of packs that their segments lack. Another table may name the rest of one, so that moves into the segment.
      * Erasures that are done count too, since a pack's put may land after them.
      *
-     * @return whether no such share is left
+     * @return the packs that may still have such a share
      */
-    boolean eraseLeftOut(List<Versioned<Erasure>> erasures, List<Listed> packs) {
+    List<Listed> eraseLeftOut(List<Versioned<Erasure>> erasures, List<Listed> packs) {
         PackShares.Choice choice = sharesOf(erasures);
         List<Listed> left = new ArrayList<>(erasures.isEmpty() ? List.of() : packs);
         for (Listed pack : List.copyOf(left)) {
@@ -195,7 +200,7 @@ final class Eraser {
                 }
             });
         }
-        return left.isEmpty();
+        return left;
     }
 
     private boolean eraseLeftOut(Listed pack, List<Versioned<Erasure>> erasures, PackShares.Choice choice) {

@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ final class Folder {
     /** The packs that their segment was seen to lack. They need no second look. */
     private final Set<Listed> leftOut = new HashSet<>();
 
+    /** The packs that the last fold of their claim found damaged. */
+    private final Set<Listed> stuck = new HashSet<>();
+
     Folder(Node node) {
         this.node = node;
     }
@@ -51,10 +56,24 @@ final class Folder {
 
     /** Of a listing of all packs, those that their segments lack. */
     List<Listed> leftOut(Map<Long, List<Listed>> packs) {
-        return packs.values().stream()
-                .flatMap(List::stream)
-                .filter(leftOut::contains)
-                .toList();
+        return among(packs, leftOut::contains).toList();
+    }
+
+    /** Of a listing of all packs, those that damage keeps from being folded. */
+    List<Listed> stuck(Map<Long, List<Listed>> packs) {
+        stuck.removeIf(pack -> !packs.containsKey(ObjectNames.owner(pack.name())));
+        return among(packs, stuck::contains).toList();
+    }
+
+    /** In a listing of all packs, the first claim with one that is neither left out nor stuck. */
+    long firstAwaited(Map<Long, List<Listed>> packs) {
+        return among(packs, pack -> !leftOut.contains(pack) && !stuck.contains(pack))
+                .map(pack -> ObjectNames.owner(pack.name()))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private static Stream<Listed> among(Map<Long, List<Listed>> packs, Predicate<Listed> test) {
+        return packs.values().stream().flatMap(List::stream).filter(test);
     }
 
     /** The claim is known to be closed, so every pack that a snapshot can name is in a listing made now. */
@@ -67,6 +86,8 @@ final class Folder {
     private void fold(long claim, List<Listed> listed) {
         Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
         Map<Listed, byte[]> packs = readPacks(listed, damaged);
+        packs.keySet().forEach(stuck::remove);
+        stuck.addAll(damaged.keySet());
         if (packs.isEmpty() && damaged.isEmpty()) {
             return;
         }

@@ -284,7 +284,7 @@ final class Draft implements AutoCloseable {
         int freshBytes = pack.size() - freshStart;
         Table placed = new Table(counted(snapshot, pack.size() - shareStart), base);
         Pointer pointer = Pointer.to(placed, pack.add(placed.snapshot().encode()), freshBytes);
-        pack.add(PackShares.trailer(tag(), revision, pack.size() - shareStart));
+        pack.endShare(tag(), revision, shareStart);
         if (before.isInFlight()) {
             transaction.replaceValue(before.pointer(), pointer);
         } else {

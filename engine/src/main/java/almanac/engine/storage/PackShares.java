@@ -34,7 +34,7 @@ public final class PackShares {
     }
 
     /** What follows a share of that length. */
-    public static FileRef trailer(long tag, long revision, int length) {
+    static FileRef trailer(long tag, long revision, int length) {
         ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES)
                 .putLong(tag)
                 .putLong(revision)

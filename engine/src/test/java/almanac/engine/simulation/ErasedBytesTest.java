@@ -18,6 +18,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Edit;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Cells;
 import almanac.format.rule.PurgedNotes;
@@ -588,8 +589,9 @@ class ErasedBytesTest {
     }
 
     /** The erasure can't end while that pack may have purged rows. If it can be read again, its table has lost nothing. */
-    @Test
-    void soundPacksAreErasedBesideOneThatCannotBeRead() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soundPacksAreErasedBesideOneThatCannotBeRead(boolean ownersAreKnown) {
         Scene.small(scene -> {
             scene.auditor.stop();
             scene.send(scene.upload(OTHER, "", "id,a", "k,1"));
@@ -600,22 +602,65 @@ class ErasedBytesTest {
             assertThat(holding(scene, "secret"))
                     .anyMatch(name -> ObjectNames.owner(name) == ObjectNames.owner(damaged));
             scene.cluster.objects.condemn(damaged);
+            if (!ownersAreKnown) {
+                scene.cluster.objects.condemn(ShareList.nameOf(ObjectNames.owner(damaged)));
+            }
             scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
             scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));
             scene.outside.sleep(MINUTES);
 
             assertThat(holding(scene, "secret")).isEmpty();
-            assertThat(scene.cluster
-                            .pointers
-                            .get(Erasure.FAMILY, OTHER.toString())
-                            .isDone())
-                    .isFalse();
+            assertThat(isDone(scene, OTHER)).isEqualTo(ownersAreKnown);
 
             scene.cluster.objects.mend(damaged);
             awaitDone(scene, OTHER);
             restartAll(scene);
             assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
         });
+    }
+
+    @Test
+    void damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            long claim = claimOf(scene, TABLE);
+            TableName neighbour = IntStream.range(0, 20)
+                    .mapToObj(index -> new TableName("other", "t" + index))
+                    .filter(table -> {
+                        scene.send(scene.upload(table, "", "id,a", "k,1"));
+                        return claimOf(scene, table) == claim;
+                    })
+                    .findFirst()
+                    .orElseThrow();
+            awaitSegment(scene);
+            scene.drop();
+            scene.call(engine -> engine.tables().drop(neighbour, new Caller("", "drop")));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,1"));
+            purge(scene, "purge");
+            String segment = ObjectNames.segment(claim);
+            scene.cluster.objects.rot(segment);
+
+            purgeOther(scene, "purge");
+            scene.outside.sleep(MINUTES);
+            assertThat(isDone(scene, TABLE)).isFalse();
+            assertThat(scene.cluster.objects.isSaved(segment)).isTrue();
+
+            scene.call(engine -> engine.builder().purges().purge(neighbour, new Caller("", "purge")));
+            awaitDone(scene);
+            awaitDone(scene, neighbour);
+            assertThat(scene.cluster.objects.names(segment)).isEmpty();
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    private static long claimOf(Scene scene, TableName table) {
+        return ((Address.Packed) scene.cluster
+                        .pointers
+                        .get(Pointer.FAMILY, table.toString())
+                        .snapshot()
+                        .address())
+                .claim();
     }
 
     /** A rotation of the cluster's secret, or a recovery, gives new tables another seed. */

@@ -13,6 +13,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +191,7 @@ class LargeStoreTest {
             String segment = scene.cluster.objects.names(ObjectNames.SEGMENTS).getFirst();
             scene.replace("", file(2, "1"));
             scene.cluster.objects.condemn(segment);
+            scene.cluster.objects.condemn(ShareList.nameOf(ObjectNames.owner(segment)));
             purge(scene);
             scene.outside.sleep(12 * round);
             List<String> listings = new ArrayList<>();

@@ -10,7 +10,6 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.storage.ObjectNames;
-import almanac.reference.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The parts of a node's status on which scripts wait. */
@@ -54,7 +53,6 @@ class TrueStatusTest {
     }
 
     @Test
-    @KnownBug("full-4")
     void erasureEndsThoughAnotherTablesOnlyPackIsDamaged() {
         Scene.largeForADay(scene -> {
             scene.auditor.stop();

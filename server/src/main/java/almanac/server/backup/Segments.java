@@ -3,7 +3,7 @@ package almanac.server.backup;
 import almanac.engine.core.Settings;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
-import almanac.engine.storage.PackShares;
+import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Encoder;
 import almanac.format.keyed.FileRef;
@@ -18,6 +18,7 @@ final class Segments {
     private final ObjectStore store;
     private final Tally tally;
     private final Encoder open = new Encoder(1 << 20);
+    private ShareList shares = new ShareList();
     private long claim;
     private int shareStart;
 
@@ -61,7 +62,7 @@ final class Segments {
 
     /** Marks a table's files as its share, older than any purge. A segment ends only here, so a copy gets them with one read. */
     void endShare(long tag) {
-        place(PackShares.trailer(tag, 0, open.size() - shareStart));
+        place(shares.add(tag, 0, open.size() - shareStart));
         shareStart = open.size();
         if (open.size() >= Settings.Sizes.DEFAULT.segmentBytes()) {
             save();
@@ -73,6 +74,9 @@ final class Segments {
         if (open.size() > 0) {
             byte[] bytes = open.toBytes();
             Patiently.await(() -> store.put(ObjectNames.segment(claim), bytes, ObjectStore.Lane.BULK));
+            byte[] list = shares.finish();
+            Patiently.await(() -> store.put(ShareList.nameOf(claim), list, ObjectStore.Lane.BULK));
+            shares = new ShareList();
             tally.addBytes(bytes.length);
             open.clear();
             shareStart = 0;

@@ -8,6 +8,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.ShareList;
 import almanac.engine.storage.StoredFiles;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 public final class Adoption {
     private static final int TABLES_TRIED = 8;
     private static final int PAGE = 1000;
-    private static final List<String> CLAIMED = List.of(ObjectNames.PACKS, ObjectNames.SEGMENTS);
+    private static final List<String> CLAIMED = List.of(ObjectNames.PACKS, ObjectNames.SEGMENTS, ShareList.PREFIX);
     private static final String CURE =
             "Put back the disks that belong together. For a new cluster, use empty store nodes, or an s3_prefix of its own";
 
