@@ -1,7 +1,7 @@
 # A purge doesn't free the room of a table's edits
 
-Names: full-5
-State: open
+Names: purge-frees-no-shared-packs, full-5
+State: fixed
 
 ## Who found it
 
@@ -17,7 +17,12 @@ A commit's bytes lie in packs and segments with those of other tables. A purge z
 
 ## Fix
 
-None. It needs segments whose zeroed ranges aren't stored, which is a new format for the store, the folder and the eraser. It would also have to join and erase in one step, since a full store has no room for the joined packs. That was not tried, for lack of time.
+A segment's later form is now stored compressed, in the frames that data files already had, so its zeros take no room and no address changes. Its name ends in its plain length, which listings need, and a checksum, so that a cached table of frames never meets another content.
+The cleaner joins and erases a claim's packs in one step while an erasure waits, and both steps may use the room that is kept for purges.
+
+On three store nodes of 256 MiB, filled by 11,371 edits of 20 KB among 2,274 edits of ten other tables, a node held 257 MB at the purge and 30 MB 30 s later. Edits went on, and the ten were whole.
+
+A new format that leaves out zeroed ranges would have done the same with a second reader. Earlier tries:
 
 A second model weighed two smaller changes, and wrote neither:
 
@@ -31,12 +36,10 @@ A third model wrote the first of these: the cleaner deleted each pack or segment
 
 A segment can't be split back into the packs that other tables need either: their addresses name a pack's position, and a segment doesn't record where its packs begin.
 
-The room does come free once the history has passed, since quiet tables now move out of old segments in a full store too. On three store nodes of 128 MB, filled by one table's edits among those of ten others, it was all back 100 s after a restart with `history_seconds=30`, and the ten were whole. Two of the nodes had no room to catch up until then.
-
 ## Cost
 
-Edits stay refused until then, or until a table with large files is purged or space is added.
+A first read of an erased segment takes two more gets from a bucket, and damage to its table of frames on every replica loses all of it. What other tables keep in a segment must fit a sixteenth of a reserve once compressed, or it waits until other segments have freed room.
 
 ## Test
 
-`FullStoreTest.purgeFreesTheRoomThatEditsTookInSharedPacks`, expected to fail.
+`FullStoreTest.purgeFreesTheRoomThatEditsTookInSharedPacks`, for packs and for segments, now with other tables' uploads among the edits. The simulated store doesn't compress, so that test counts long runs of zeros in a later form as free, and `CompressingStoreTest` shows that the real one frees them.

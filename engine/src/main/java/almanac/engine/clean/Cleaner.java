@@ -19,6 +19,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.PackShares;
 import almanac.engine.storage.ShareList;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Address;
@@ -239,9 +240,17 @@ public final class Cleaner {
         if (!look.onHold()) {
             troubles.attempt("erase", () -> erase(look));
         }
+        PackShares.Choice purged = Eraser.sharesOf(look.erasures());
+        long lastToErase = look.erasures().stream()
+                .filter(erasure -> !look.onHold() && !erasure.get().isDone())
+                .map(erasure -> erasure.get().revision())
+                .reduce(-1L, Math::max);
         for (long claim : folder.due(look.packs())) {
             if (!look.open().contains(claim)) {
-                troubles.attempt("fold packs", ObjectNames.packsOf(claim), () -> folder.fold(claim));
+                troubles.attempt(
+                        "fold packs",
+                        ObjectNames.packsOf(claim),
+                        () -> folder.fold(claim, claim <= lastToErase ? purged : null));
             }
         }
         troubles.attempt("close strays", strays::close);

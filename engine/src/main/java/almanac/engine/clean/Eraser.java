@@ -35,7 +35,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Carries out {@link Erasure}s. A purged table's runs are deleted. A segment holds other tables' history too, so it is
- * saved again under its next name with that table's {@link PackShares} zeroed, which changes no address.
+ * saved again under its next name with that table's {@link PackShares} zeroed, which changes no address. The store compresses such a form, so
+ * that frees their room.
  */
 final class Eraser {
     private static final int SEGMENTS_AT_ONCE = 2;
@@ -307,7 +308,8 @@ final class Eraser {
         String name = older.getLast().name();
         boolean isSame = scheduler.await(scheduler.compute(() -> Arrays.equals(changed, latest)));
         if (isStale || !isSame || ObjectNames.isNestedForm(name)) {
-            name = ObjectNames.nextForm(name, leastForm);
+            String last = name;
+            name = scheduler.await(scheduler.compute(() -> ObjectNames.nextForm(last, leastForm, changed)));
         } else {
             older.removeLast();
         }
@@ -316,7 +318,7 @@ final class Eraser {
         }
         // One that is only listed may be on one replica. And where the name was taken, the other content may have
         // stayed.
-        scheduler.await(store.put(name, changed, ObjectStore.Lane.BULK));
+        scheduler.await(store.putToFreeRoom(name, changed, ObjectStore.Relief.REWRITE));
         Listed next = new Listed(name, changed.length);
         byte[] saved = read(next);
         if (saved == null) {
@@ -374,7 +376,7 @@ final class Eraser {
         return erased;
     }
 
-    private static PackShares.Choice sharesOf(List<Versioned<Erasure>> erasures) {
+    static PackShares.Choice sharesOf(List<Versioned<Erasure>> erasures) {
         Map<Long, Long> revisions = revisionsByTag(erasures);
         return (tag, revision) -> revision < revisions.getOrDefault(tag, 0L);
     }

@@ -1,6 +1,5 @@
 package almanac.engine.clean;
 
-import almanac.engine.catalog.Claims;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
@@ -76,14 +75,18 @@ final class Folder {
         return packs.values().stream().flatMap(List::stream).filter(test);
     }
 
-    /** The claim is known to be closed, so every pack that a snapshot can name is in a listing made now. */
-    void fold(long claim) {
+    /**
+     * The claim is known to be closed, so every pack that a snapshot can name is in a listing made now.
+     *
+     * @param purged if an erasure waits for this fold, the shares to leave out at once, since a full store has room only for the rest
+     */
+    void fold(long claim, PackShares.@Nullable Choice purged) {
         List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
         long bytes = listed.stream().mapToLong(Listed::length).sum();
-        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed));
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed, purged));
     }
 
-    private void fold(long claim, List<Listed> listed) {
+    private void fold(long claim, List<Listed> listed, PackShares.@Nullable Choice purged) {
         Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
         Map<Listed, byte[]> packs = readPacks(listed, damaged);
         packs.keySet().forEach(stuck::remove);
@@ -94,13 +97,13 @@ final class Folder {
         // Looked for after the packs: if another cleaner has deleted some of those, its segment is there by now.
         Listed existing = segmentOf(claim);
         if (existing != null) {
-            saveAgain(existing, packs);
-        } else if (damaged.isEmpty()) {
-            save(ObjectNames.segment(claim), join(packs));
+            saveAgain(existing, packs, purged);
+        } else if (damaged.isEmpty() && purged == null) {
+            save(ObjectNames.segment(claim), join(packs), false);
         } else if (packs.isEmpty()) {
             throw damaged.values().iterator().next();
         } else {
-            saveWithGaps(claim, packs);
+            saveAsLaterForm(ObjectNames.segment(claim), join(packs), purged);
         }
         // Where the name was taken, the other content may have stayed.
         Listed segment = segmentOf(claim);
@@ -120,20 +123,21 @@ final class Folder {
         }
     }
 
-    /**
-     * Only in a segment can the sound packs be erased. Another cleaner may be able to read them all, and deletes them once its
-     * segment is saved, so this one gets a name that no other put has.
-     */
-    private void saveWithGaps(long claim, Map<Listed, byte[]> sound) {
-        try (Claims.Held unique = node.claims().open()) {
-            save(ObjectNames.nextForm(ObjectNames.segment(claim), unique.id()), join(sound));
-        }
+    /** Another cleaner may have more of the packs, and deletes them once its segment is saved, so this can't take the same name. */
+    private void saveAsLaterForm(String first, byte[] joined, PackShares.@Nullable Choice purged) {
+        String name = node.compute(() -> {
+            if (purged != null) {
+                PackShares.erase(joined, purged);
+            }
+            return ObjectNames.nextForm(first, 0, joined);
+        });
+        save(name, joined, purged != null);
     }
 
     /** A listed segment may be on one replica only, and that may be damaged. */
-    private void saveAgain(Listed segment, Map<Listed, byte[]> packs) {
+    private void saveAgain(Listed segment, Map<Listed, byte[]> packs, PackShares.@Nullable Choice purged) {
         try {
-            save(segment.name(), read(segment));
+            save(segment.name(), read(segment), purged != null);
         } catch (AlmanacException e) {
             // The packs would bring back what is erased in a later form.
             if (!Damage.isLoss(e) || packs.isEmpty() || !ObjectNames.isFirstForm(segment.name())) {
@@ -143,12 +147,15 @@ final class Folder {
             if (!PackShares.hasNoGap(joined, segment.length())) {
                 throw e;
             }
-            save(ObjectNames.nextForm(segment.name(), 0), joined);
+            saveAsLaterForm(segment.name(), joined, purged);
         }
     }
 
-    private void save(String name, byte[] segment) {
-        node.await(node.store().put(name, segment, ObjectStore.Lane.BULK));
+    private void save(String name, byte[] segment, boolean freesRoom) {
+        node.await(
+                freesRoom
+                        ? node.store().putToFreeRoom(name, segment, ObjectStore.Relief.REWRITE)
+                        : node.store().put(name, segment, ObjectStore.Lane.BULK));
     }
 
     private Map<Listed, byte[]> readPacks(List<Listed> listed, Map<Listed, AlmanacException> damaged) {

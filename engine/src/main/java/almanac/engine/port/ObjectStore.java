@@ -26,7 +26,7 @@ public interface ObjectStore {
     enum Relief {
         /** It takes a table out of old segments. There may be many, so it leaves room for the other kinds. */
         RELOCATION,
-        /** It saves what a purge keeps. That may be large, so it leaves room for the last kind. */
+        /** It saves what a purge keeps of a table or a segment. That may be large, so it leaves room for the last kind. */
         REWRITE,
         /** It commits the end of some data, and is small. */
         REMOVAL

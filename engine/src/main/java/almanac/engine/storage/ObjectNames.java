@@ -1,7 +1,9 @@
 package almanac.engine.storage;
 
 import almanac.engine.catalog.Ids;
+import almanac.engine.core.Sha256;
 import almanac.format.bytes.Address;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -10,7 +12,7 @@ public final class ObjectNames {
     public static final String PACKS = "pack/";
     public static final String SEGMENTS = "segment/";
 
-    private static final Pattern OURS = Pattern.compile("[a-z]+/[0-9a-f]{16}([/x][0-9a-f]{16})?");
+    private static final Pattern OURS = Pattern.compile("[a-z]+/[0-9a-f]{16}([/x][0-9a-f]{16}|(x[0-9a-f]{16}){2})?");
 
     /** Stands for the slash before the number of a segment's later form, and sorts after it. */
     private static final char FORM = 'x';
@@ -40,13 +42,28 @@ public final class ObjectNames {
     /**
      * The name under which a segment is saved again, once some of it is erased. It sorts after those before it. It lies beside
      * them, since an S3 server that keeps a tree of files can't hold both {@code a} and {@code a/b}.
+     * It ends in the content's length and checksum, so it never names two contents, and a store may keep it compressed.
      *
      * @param least its number is at least this
      */
-    public static String nextForm(String segment, long least) {
+    public static String nextForm(String segment, long least, byte[] content) {
+        // Not a CRC, which is blind to the content of files that end in their own.
+        long checksum = Integer.toUnsignedLong(
+                ByteBuffer.wrap(Sha256.start().digest(content)).getInt());
         return segment(owner(segment))
                 + FORM
-                + Ids.text(Math.max(least, isFirstForm(segment) ? 1 : sequence(segment) + 1));
+                + Ids.text(Math.max(least, isFirstForm(segment) ? 1 : sequence(segment) + 1))
+                + FORM
+                + Ids.text((long) content.length << Integer.SIZE | checksum);
+    }
+
+    /** Whether it is a segment's later form whose name has its length. Versions 1 and 2 of such names don't. */
+    public static boolean tellsLength(String name) {
+        return name.startsWith(SEGMENTS) && name.indexOf(FORM) != name.lastIndexOf(FORM) && isOurs(name);
+    }
+
+    public static int lengthIn(String form) {
+        return (int) (Ids.parse(partsOf(form)[3]) >>> Integer.SIZE);
     }
 
     public static boolean isFirstForm(String segment) {

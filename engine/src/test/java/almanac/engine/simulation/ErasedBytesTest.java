@@ -343,14 +343,14 @@ class ErasedBytesTest {
             scene.put("kept", "a=1");
             String first = awaitSegment(scene);
             byte[] whole = scene.cluster.objects.saved(first);
-            String fuller = ObjectNames.nextForm(first, 1);
+            String fuller = laterForm(first, 1);
             byte[] twice = Arrays.copyOf(whole, 2 * whole.length);
             System.arraycopy(whole, 0, twice, whole.length, whole.length);
             byte[] withGap = twice.clone();
             Arrays.fill(withGap, whole.length, twice.length, (byte) 0);
 
             bringBackDamaged(scene, fuller, twice);
-            scene.cluster.objects.overwrite(ObjectNames.nextForm(first, 2), withGap);
+            scene.cluster.objects.overwrite(laterForm(first, 2), withGap);
             scene.outside.sleep(MINUTES);
 
             assertThat(scene.cluster.objects.names(first)).contains(fuller).doesNotContain(first);
@@ -369,7 +369,7 @@ class ErasedBytesTest {
             awaitSegment(scene);
             String first = holding(scene, "secret").getFirst();
             byte[] whole = scene.cluster.objects.saved(first);
-            scene.cluster.objects.overwrite(ObjectNames.nextForm(first, 1), whole);
+            scene.cluster.objects.overwrite(laterForm(first, 1), whole);
             bringBackDamaged(scene, first, new byte[whole.length + 1]);
 
             scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));
@@ -524,9 +524,8 @@ class ErasedBytesTest {
             awaitSegment(scene);
             String first = ObjectNames.segment(ObjectNames.owner(last));
             assertThat(holding(scene, "secret")).contains(first);
-            scene.cluster.objects.overwrite(
-                    ObjectNames.nextForm(first, 1),
-                    Arrays.copyOf(scene.cluster.objects.saved(first), (int) ObjectNames.sequence(last)));
+            scene.cluster.objects.overwrite(laterForm(first, 1), Arrays.copyOf(scene.cluster.objects.saved(first), (int)
+                    ObjectNames.sequence(last)));
 
             purgeOther(scene, "purge");
 
@@ -727,6 +726,11 @@ class ErasedBytesTest {
         return scene.cluster.objects.names("").stream()
                 .filter(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1).contains(text))
                 .toList();
+    }
+
+    /** As release 0.2.0 named it. */
+    private static String laterForm(String first, long number) {
+        return first + "x" + Ids.text(number);
     }
 
     private static long closedClaim(Scene scene) {

@@ -3,15 +3,19 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.storage.ObjectNames;
-import almanac.reference.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What frees room in the store goes on when edits have filled it. */
 class FullStoreTest {
@@ -74,15 +78,18 @@ class FullStoreTest {
         });
     }
 
-    @Test
-    @KnownBug("full-5")
-    void purgeFreesTheRoomThatEditsTookInSharedPacks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeFreesTheRoomThatEditsTookInSharedPacks(boolean areJoined) {
         Scene.largeForADay(scene -> {
-            scene.send(scene.upload(new TableName("other", "stock"), "", "id,a", "k,1"));
             scene.replace("", file(2, "1"));
             for (int edit = 0; edit < 20; edit++) {
                 scene.put("k0", "a=" + "x".repeat(1000) + edit);
+                if (edit % 5 == 0) {
+                    scene.send(scene.upload(new TableName("other", "stock" + edit), "", "id,a", "k,1"));
+                }
             }
+            scene.outside.sleep(areJoined ? MINUTES : 0);
             stopPuts(scene);
             long before = packedBytes(scene);
             scene.drop();
@@ -90,14 +97,33 @@ class FullStoreTest {
             scene.outside.sleep(MINUTES);
 
             assertThat(packedBytes(scene)).isLessThan(before / 2);
+            assertThat(scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, TABLE.toString())
+                            .isDone())
+                    .isTrue();
+            for (String table : scene.cluster.pointers.names(Pointer.FAMILY)) {
+                assertThat(scene.cluster.objects.read(scene.cluster
+                                .pointers
+                                .get(Pointer.FAMILY, table)
+                                .snapshot()))
+                        .isNotEmpty();
+            }
         });
     }
 
     private static long packedBytes(Scene scene) {
         return scene.cluster.objects.names("").stream()
                 .filter(name -> name.startsWith(ObjectNames.PACKS) || name.startsWith(ObjectNames.SEGMENTS))
-                .mapToLong(name -> scene.cluster.objects.saved(name).length)
+                .mapToLong(name -> roomOf(name, scene.cluster.objects.saved(name)))
                 .sum();
+    }
+
+    /** The real store compresses such forms, as its {@code CompressingStoreTest} shows. Only long runs of zeros count as saved here. */
+    private static int roomOf(String name, byte[] content) {
+        return ObjectNames.tellsLength(name)
+                ? new String(content, ISO_8859_1).replaceAll("\0{64,}", "").length()
+                : content.length;
     }
 
     /** Returns the table's data files. */

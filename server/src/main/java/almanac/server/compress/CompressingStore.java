@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store whose data files may be compressed. An object's first byte says whether it is, so the choice can change at any
- * time. The files of differences always are, since they are few and small. Offsets and lengths are those of the plain bytes, except in listings.
+ * time. The files of differences always are, since they are few and small. So are segments' later forms, whose erased
+ * shares are zeros. Offsets and lengths are those of the plain bytes, except in listings of files.
  */
 public final class CompressingStore implements ClosableObjectStore {
     public static final String SETTING = "compress_data_files";
@@ -96,7 +97,7 @@ public final class CompressingStore implements ClosableObjectStore {
 
     private CompletableFuture<Void> compressed(
             String name, byte[] content, Function<byte[], CompletableFuture<Void>> put) {
-        boolean isWorthIt = ObjectNames.isDifference(name)
+        boolean isWorthIt = isAlwaysPacked(name)
                 ? content.length >= Frames.BLOCK_BYTES
                 : compresses
                         && name.startsWith(DATA_FILES)
@@ -115,9 +116,7 @@ public final class CompressingStore implements ClosableObjectStore {
             return fetched.counting(store.get(name, offset, length, lane));
         }
         ObjectRules.checkRange(name, offset, length);
-        if ((compresses || ObjectNames.isDifference(name))
-                && length <= FEW_BYTES
-                && store instanceof UnpackingStore nodes) {
+        if ((compresses || isAlwaysPacked(name)) && length <= FEW_BYTES && store instanceof UnpackingStore nodes) {
             // Reading the frames here tells a bad range from a damaged file, and works with an earlier release's node.
             return fetched.counting(nodes.getUnpacked(name, (int) offset, length, lane))
                     .exceptionallyCompose(
@@ -173,7 +172,14 @@ public final class CompressingStore implements ClosableObjectStore {
 
     @Override
     public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
-        return store.list(prefix, after, limit);
+        return store.list(prefix, after, limit)
+                .thenApply(page ->
+                        page.stream().map(CompressingStore::withPlainLength).toList());
+    }
+
+    private static Listed withPlainLength(Listed stored) {
+        String name = stored.name();
+        return ObjectNames.tellsLength(name) ? new Listed(name, ObjectNames.lengthIn(name)) : stored;
     }
 
     @Override
@@ -204,7 +210,11 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     private static boolean mayBePacked(String name) {
-        return name.startsWith(DATA_FILES) || ObjectNames.isDifference(name);
+        return name.startsWith(DATA_FILES) || isAlwaysPacked(name);
+    }
+
+    private static boolean isAlwaysPacked(String name) {
+        return ObjectNames.isDifference(name) || ObjectNames.tellsLength(name);
     }
 
     private <T> CompletableFuture<T> withTable(String name, Lane lane, Function<Frames, CompletableFuture<T>> read) {

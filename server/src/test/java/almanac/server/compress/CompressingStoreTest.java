@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.port.ObjectStore.Relief;
+import almanac.engine.storage.ObjectNames;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.Frames;
 import java.nio.ByteBuffer;
@@ -62,6 +65,22 @@ class CompressingStoreTest {
             assertThat(shelf.stored(edits)).isEqualTo(file);
             assertThat(store.get(difference, 40_000, 50, Lane.PROMPT).join())
                     .isEqualTo(Arrays.copyOfRange(file, 40_000, 40_050));
+        }
+    }
+
+    @Test
+    void anErasedSegmentTakesTheRoomOfWhatIsLeftAndIsListedAndReadAsItWasPut() {
+        byte[] segment = file(1_000_000, 256);
+        for (int share = 0; share < segment.length; share += 1000) {
+            Arrays.fill(segment, share, share + 900, (byte) 0);
+        }
+        String name = ObjectNames.nextForm(ObjectNames.segment(1), 0, segment);
+        try (CompressingStore store = new CompressingStore(shelf, false)) {
+            store.putToFreeRoom(name, segment, Relief.REWRITE).join();
+
+            assertThat(shelf.stored(name).length).isLessThan(segment.length / 8);
+            assertThat(store.list("", "", 1).join()).containsExactly(new Listed(name, segment.length));
+            assertThat(store.get(name, 0, segment.length, Lane.BULK).join()).isEqualTo(segment);
         }
     }
 
@@ -148,7 +167,9 @@ class CompressingStoreTest {
 
         @Override
         public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
-            throw new UnsupportedOperationException();
+            return completedFuture(objects.keySet().stream()
+                    .map(name -> new Listed(name, stored(name).length))
+                    .toList());
         }
 
         @Override
