@@ -19,6 +19,9 @@ The reader gets the very bytes and end of a whole, shorter file. A pipe carries 
 
 `upload --from 'COMMAND'` runs the writer itself, with `pipefail`, and commits only if it exits with 0. The Java client has `Csv.ofOutput`. A bare pipe that would replace an existing table needs `--expect-rows` or `--whole`.
 
+The Java half of the script `clients-12` still says WRONG, since it passes `process.getInputStream()` to `Csv.of`. The client gets only the stream, from which no exit status can be had.
+Refusing streams that shrink a table would break sound programs, and knowing a process's stream by its class would miss any wrapped one. So that limit stays, and is documented.
+
 ## Cost
 
 A job that pipes into an existing table exits with 2 until it is given one of the three.
