@@ -23,7 +23,6 @@ import almanac.cli.terminal.Text;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
 import almanac.client.OutcomeUnknownException;
-import almanac.server.config.LocalPaths;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
 import java.nio.file.Path;
@@ -42,6 +41,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code almanac} command: the list of its subcommands, and how any of them reports a failure. */
@@ -202,11 +202,15 @@ public final class Main implements Runnable {
         }
         // The parser ends a list of files at the first that it can't convert, and keeps quiet about why.
         if (thrown instanceof UnmatchedArgumentException unmatched
-                && unmatched.getUnmatched().stream().limit(1).anyMatch(LocalPaths::looksRemote)
+                && !unmatched.getUnmatched().isEmpty()
                 && thrown.getCommandLine().getCommandSpec().positionalParameters().stream()
                         .anyMatch(
                                 parameter -> List.of(parameter.auxiliaryTypes()).contains(Path.class))) {
-            message = "an argument " + LocalPaths.NOT_LOCAL;
+            try {
+                var _ = Arguments.path(unmatched.getUnmatched().getFirst());
+            } catch (TypeConversionException wrong) {
+                message = "Invalid value for a file: " + wrong.getMessage();
+            }
         }
         return new Failure(
                 Exit.USAGE,
