@@ -20,6 +20,9 @@ import java.util.function.Supplier;
 public final class Csv {
     private static final String PARQUET = "application/vnd.apache.parquet";
 
+    /** Even frames that aren't packed cost both ends a copy. A larger body has them, since its link may slow down. */
+    private static final long BRIEF_BYTES = 64 << 20;
+
     private interface Origin {
         Content forCall() throws IOException;
 
@@ -122,15 +125,18 @@ public final class Csv {
     /** @param mayBraid false where the caller has its own way to use several connections */
     Call applyTo(Call call, Packing packing, boolean mayBraid) {
         Content content = content();
-        boolean packs = encoding.isEmpty()
+        boolean isPackable = encoding.isEmpty()
                 && !type.equals(PARQUET)
                 && (content.length() < 0 || content.length() > Content.PIECE_BYTES);
+        boolean isBrief = content.length() >= 0 && content.length() <= BRIEF_BYTES && packing.isNeedless();
+        boolean packs = isPackable && !isBrief;
         content.crc32c().ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
         if (packs || !encoding.isEmpty()) {
             call.header("Content-Encoding", packs ? "zstd" : encoding);
         }
         Content sent = packs ? new PackedContent(content, packing, progress) : content;
-        LongConsumer ofSent = packs ? position -> {} : progress;
+        LongConsumer ofSent =
+                packs ? position -> {} : isPackable ? packing.watching().andThen(progress) : progress;
         Payload payload = mayBraid && content.length() >= Braid.LEAST_BYTES
                 ? new Payload(new Braid(sent, ofSent), position -> {})
                 : new Payload(sent, ofSent);

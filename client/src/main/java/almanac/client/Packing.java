@@ -1,6 +1,8 @@
 package almanac.client;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,6 +41,7 @@ final class Packing {
     private final double fastRate;
     private Phase phase = Phase.STAYING;
     private boolean packs;
+    private boolean isFast;
     private int stayWindows = 1;
     private int windowsLeft = 1;
     private double rateToBeat;
@@ -56,6 +59,11 @@ final class Packing {
     Packing(LongSupplier nanoClock, boolean toLoopback) {
         this.nanoClock = nanoClock;
         this.fastRate = toLoopback ? FAST_ON_LOOPBACK : FAST_BYTES_PER_NANO;
+    }
+
+    /** Whether plain pieces have lately gone too fast for packing to be worth a trial. */
+    synchronized boolean isNeedless() {
+        return isFast;
     }
 
     synchronized boolean packs() {
@@ -88,6 +96,12 @@ final class Packing {
         }
     }
 
+    /** For a body that is sent as it is. It is told how far each attempt has come. */
+    LongConsumer watching() {
+        AtomicLong before = new AtomicLong();
+        return position -> sent((int) Math.max(0, position - before.getAndSet(position)));
+    }
+
     private void countTime() {
         long now = nanoClock.getAsLong();
         long passed = calls == 0 ? 0 : now - countedAtNanos;
@@ -101,6 +115,7 @@ final class Packing {
     }
 
     private void endPhase(double rate) {
+        isFast = phase == Phase.STAYING && !packs && rate >= fastRate;
         windowsLeft = 1;
         boolean won = packs ? isPackingBetter(rate, rateToBeat) : !isPackingBetter(rateToBeat, rate);
         if (phase == Phase.SETTLING && !packs) {

@@ -25,13 +25,9 @@ record Part(int number, byte[] top, List<Slice> rows) {
         long lines = 0;
         byte previous = 0;
         for (Slice slice : text) {
-            byte[] bytes = slice.array();
-            for (int at = slice.from(); at < slice.to(); at++) {
-                byte next = bytes[at];
-                if (next == '\r' || (next == '\n' && previous != '\r')) {
-                    lines++;
-                }
-                previous = next;
+            if (slice.length() > 0) {
+                lines += slice.lineBreaks() - (previous == '\r' && slice.array()[slice.from()] == '\n' ? 1 : 0);
+                previous = slice.array()[slice.to() - 1];
             }
         }
         return lines;

@@ -124,5 +124,8 @@ public interface RowParser {
      * @param part counts from 1
      * @param quotaBytes the tenant's storage quota, which also bounds a file that must wait on the builder's disk
      */
-    CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest);
+    CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes);
+
+    /** Only unzips a file, to compare it with a stored digest. {@link #open} always uses {@link DigestKind#PIECES}. */
+    CompletableFuture<String> digest(Body body, Encoding.Compression compression, DigestKind kind);
 }

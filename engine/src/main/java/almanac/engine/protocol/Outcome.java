@@ -39,11 +39,17 @@ public sealed interface Outcome {
 
     /**
      * @param attempt tells it from a twin under the same key
-     * @param digest of its bytes as they were sent. An earlier build stored only their length and CRC, as {@code sum}
+     * @param sum from 0.1.0, the length and CRC of its bytes as they were sent
+     * @param digest from 0.2.0, their SHA-256
+     * @param unzipped from later releases, its digest as a file
      */
     @JsonTypeName("PartSaved")
     record PartSaved(
-            long attempt, long rows, long sum, @Nullable String digest) implements Outcome {}
+            long attempt,
+            long rows,
+            long sum,
+            @Nullable String digest,
+            @Nullable String unzipped) implements Outcome {}
 
     /** A part was refused for what it holds. */
     @JsonTypeName("PartRefused")

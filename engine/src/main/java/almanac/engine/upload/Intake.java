@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** One file on its way into the parser. Nothing is read until it is asked for. */
 final class Intake implements AutoCloseable {
     private final Node node;
-    private final Function<DigestKind, CompletableFuture<RowParser.Source>> opener;
+    private final Supplier<CompletableFuture<RowParser.Source>> opener;
+    private final Function<DigestKind, CompletableFuture<String>> digester;
     private final RowParser.Dialect dialect;
     /** The file's own names for those of the table's columns that it spells otherwise. */
     private final Map<String, String> spelled = new HashMap<>();
@@ -33,12 +34,12 @@ final class Intake implements AutoCloseable {
     private @Nullable CompletableFuture<RowParser.Source> source;
     private RowParser.@Nullable Reading<?> reading;
     private @Nullable CompletableFuture<String> digest;
-    private DigestKind kind = DigestKind.PIECES;
 
     Intake(Node node, RowParser parser, Body body, RowParser.Dialect dialect, int part, long quotaBytes) {
         this.node = node;
         this.dialect = dialect;
-        this.opener = digestKind -> parser.open(body, dialect, part, quotaBytes, digestKind);
+        this.opener = () -> parser.open(body, dialect, part, quotaBytes);
+        this.digester = kind -> parser.digest(body, dialect.encoding().compression(), kind);
     }
 
     RowParser.Dialect dialect() {
@@ -100,7 +101,10 @@ final class Intake implements AutoCloseable {
      */
     Optional<String> digestLike(String stored) {
         DigestKind wanted = DigestKind.of(stored);
-        kind = source == null ? wanted : kind;
+        DigestKind kind = source == null ? wanted : DigestKind.PIECES;
+        if (source == null) {
+            digest = digester.apply(kind);
+        }
         try {
             if (DigestKind.of(node.await(digesting())) != wanted && kind != wanted) {
                 throw Upload.overtaken();
@@ -137,7 +141,7 @@ final class Intake implements AutoCloseable {
 
     private CompletableFuture<RowParser.Source> source() {
         if (source == null) {
-            source = opener.apply(kind);
+            source = opener.get();
         }
         return source;
     }

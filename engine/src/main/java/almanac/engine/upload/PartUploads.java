@@ -16,6 +16,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
+import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.KeyedWrites;
@@ -49,6 +50,9 @@ public final class PartUploads {
     private record Repeat(long upload, String digest) {}
 
     private record Abort(long aborted) {}
+
+    /** The digest of a part that was read through, and its key's outcome, which may be a twin's. */
+    private record Attempt(String digest, Outcome outcome) {}
 
     private final Node node;
     private final KeyedWrites keyed;
@@ -97,16 +101,20 @@ public final class PartUploads {
         }
         Request request = Request.of(caller, new Put(id, number), encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
-        SummedBody summed = new SummedBody(node.scheduler(), counted);
         return log.inSlot(table, () -> {
             Outcome outcome = keyed.earlier(table, request);
             try {
                 if (outcome == null) {
-                    outcome = savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
+                    Attempt attempt = savePart(table, request, caller.isKeyOwn(), id, number, counted, encoding);
+                    outcome = attempt.outcome();
+                    if (outcome instanceof Outcome.PartSaved saved
+                            && attempt.digest().equals(saved.unzipped())) {
+                        return saved.rows();
+                    }
                 }
             } catch (AlmanacException e) {
                 if (caller.isKeyOwn() && counted.mayYetExplain(e.problem())) {
-                    summed.skipRest();
+                    counted.skipRest();
                 }
                 outcome = e.code().isRefusal() && caller.isKeyOwn()
                         ? refuse(table, request, e.problem(), counted.soFar())
@@ -114,16 +122,43 @@ public final class PartUploads {
                 if (outcome == null) {
                     throw e;
                 }
+                if (outcome instanceof Outcome.PartSaved && counted.soFar().length() > 0) {
+                    // Too much has been read to tell whether the twin had these bytes. The next try can.
+                    throw Upload.overtaken();
+                }
             }
             if (outcome instanceof Outcome.PartRefused(Problem problem, Outcome.BytesRead read)
                     && counted.repeats(read)) {
                 throw new AlmanacException(problem);
             }
-            if (outcome instanceof Outcome.PartSaved saved && summed.is(saved)) {
+            if (outcome instanceof Outcome.PartSaved saved
+                    && counted.soFar().length() == 0
+                    && repeats(saved, counted, encoding)) {
                 return saved.rows();
             }
             throw Request.keyReused();
         });
+    }
+
+    /** Whether a body that nobody has read has the bytes of a saved part. */
+    private boolean repeats(Outcome.PartSaved saved, CountedBody body, Encoding encoding) {
+        String stored = saved.unzipped() != null ? saved.unzipped() : saved.digest();
+        if (stored == null) {
+            body.skipRest();
+            return saved.sum()
+                    == (body.soFar().length() << Integer.SIZE | body.soFar().crc());
+        }
+        Encoding.Compression undone = saved.unzipped() != null ? encoding.compression() : Encoding.Compression.NONE;
+        try {
+            return node.await(parser.digest(body, undone, DigestKind.of(stored)))
+                    .equals(stored);
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            body.requireUndamaged();
+            return false;
+        }
     }
 
     /**
@@ -144,13 +179,13 @@ public final class PartUploads {
                 : outcome;
     }
 
-    private Outcome savePart(
+    private Attempt savePart(
             TableName table,
             Request request,
             boolean isKeyOwn,
             long id,
             int number,
-            SummedBody body,
+            CountedBody body,
             Encoding encoding) {
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
@@ -171,13 +206,19 @@ public final class PartUploads {
                                 arrivals.bytesBeside(number),
                                 () -> checkedTable(openRecord(table, id)));
             } catch (AlmanacException e) {
+                if (isKeyOwn
+                        && e.code().isRefusal()
+                        && keyed.earlier(table, request) instanceof Outcome.PartSaved twins) {
+                    return new Attempt(intake.digest().orElseThrow(() -> e), twins);
+                }
                 boolean isOfRow = e.code() == ErrorCode.INVALID_CSV || e.code() == ErrorCode.INVALID_FILE;
                 throw guessesKey && isOfRow ? e.with("needs_part", 1) : e;
             }
             FileRef columns = FileRef.seal(schema.toFile());
             FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
-            Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), 0, body.digest());
+            String digest = received.totals().digest();
+            Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), 0, null, digest);
             String name = Part.name(id, number);
             Function<Transaction, Outcome> plan = transaction -> {
                 transaction
@@ -192,7 +233,7 @@ public final class PartUploads {
             if (outcome.equals(mine)) {
                 arrivals.note(number, received.recordBytes());
             }
-            return outcome;
+            return new Attempt(digest, outcome);
         }
     }
 

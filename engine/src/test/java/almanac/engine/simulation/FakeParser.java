@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Sha256;
 import almanac.engine.port.Body;
@@ -16,6 +17,7 @@ import almanac.format.cells.Schema;
 import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.Records;
 import java.io.ByteArrayOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,8 +43,19 @@ final class FakeParser implements RowParser {
     }
 
     @Override
-    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest) {
+    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
         return life.spawn(() -> new Reader(body, part));
+    }
+
+    @Override
+    public CompletableFuture<String> digest(Body body, Encoding.Compression compression, DigestKind kind) {
+        return life.spawn(() -> {
+            MessageDigest hash = Sha256.start();
+            for (byte[] piece = life.await(body.next()); piece.length > 0; piece = life.await(body.next())) {
+                hash.update(piece);
+            }
+            return HexFormat.of().formatHex(hash.digest());
+        });
     }
 
     private final class Reader implements Source {

@@ -17,6 +17,9 @@ public final class RecordCutter {
 
     private static final int TAIL_BYTES = 128;
 
+    /** After so much text without a quote, the search takes as much at a time, in vector instructions. */
+    private static final int PLAIN_BYTES = 16 << 10;
+
     private final byte separator;
     private final Rewriter rewriter;
     private final ReportLines reportLines;
@@ -186,11 +189,24 @@ public final class RecordCutter {
                 && (quotes(text, at - 8) | quotes(text, at - 16) | quotes(text, at - 24) | quotes(text, at - 32))
                         == 0) {
             at -= 32;
+            if (to - at == PLAIN_BYTES) {
+                while (at - from >= PLAIN_BYTES && !hasQuote(text, at - PLAIN_BYTES, at)) {
+                    at -= PLAIN_BYTES;
+                }
+            }
         }
         while (at > from && text[at - 1] != '"') {
             at--;
         }
         return at;
+    }
+
+    private static boolean hasQuote(byte[] text, int from, int to) {
+        long marks = 0;
+        for (int at = from; at < to; at += Long.BYTES) {
+            marks |= quotes(text, at);
+        }
+        return marks != 0;
     }
 
     private static long quotes(byte[] text, int at) {

@@ -8,12 +8,31 @@ import java.util.Arrays;
 public record Slice(byte[] array, int from, int to) {
     static final Slice EMPTY = of(new byte[0]);
 
+    private static final long FEEDS = Words.repeat((byte) '\n');
+    private static final long RETURNS = Words.repeat((byte) '\r');
+
     public static Slice of(byte[] array) {
         return new Slice(array, 0, array.length);
     }
 
     public int length() {
         return to - from;
+    }
+
+    /** How many LF, CRLF and CR it has. An LF at its start counts, whatever came before. */
+    public long lineBreaks() {
+        long found = 0;
+        int at = from + 1;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            long feeds = Words.get(array, at) ^ FEEDS;
+            found += Words.zeroBytes(feeds)
+                    + Words.zeroBytes(Words.get(array, at) ^ RETURNS)
+                    - Words.zeroBytes(feeds | (Words.get(array, at - 1) ^ RETURNS));
+        }
+        for (; at < to; at++) {
+            found += array[at] == '\r' || (array[at] == '\n' && array[at - 1] != '\r') ? 1 : 0;
+        }
+        return found + (from < to && RecordCutter.isLineBreak(array[from]) ? 1 : 0);
     }
 
     /** A character for each byte. */

@@ -38,6 +38,11 @@ final class Words {
         return (int) ((~(others | word) & TOPS) * 0x0002040810204081L >>> 56);
     }
 
+    /** Exact, and a loop that adds these up is compiled to vector instructions. */
+    static long zeroBytes(long word) {
+        return Long.bitCount(~(((word & ~TOPS) + ~TOPS) | word) & TOPS);
+    }
+
     static int firstMarked(long marks) {
         return Long.numberOfTrailingZeros(marks) >>> 3;
     }

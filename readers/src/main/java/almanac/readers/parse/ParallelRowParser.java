@@ -2,6 +2,7 @@ package almanac.readers.parse;
 
 import almanac.engine.admit.Leases;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.Body;
@@ -40,12 +41,18 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes, DigestKind digest) {
+    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
         CompletableFuture<Source> file =
-                openAsWritten(body, dialect, part, quotaBytes, new Digester(digest, lanes.hashers));
+                openAsWritten(body, dialect, part, quotaBytes, new Digester(DigestKind.PIECES, lanes.hashers));
         return RangeSource.isNeededFor(dialect.layout())
                 ? file.thenApply(source -> new RangeSource(source, dialect, part, lanes, memory))
                 : file;
+    }
+
+    @Override
+    public CompletableFuture<String> digest(Body body, Encoding.Compression compression, DigestKind kind) {
+        Dialect any = new Dialect(new Encoding(compression, null, FileFormat.CSV), null, CsvLayout.UNSTATED, false);
+        return new CsvSource(body, any, 1, new Digester(kind, lanes.hashers), lanes, memory).skip();
     }
 
     private CompletableFuture<Source> openAsWritten(

@@ -17,7 +17,6 @@ import almanac.engine.core.Encoding.Compression;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
-import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.RowParser.Source;
@@ -265,11 +264,21 @@ class CsvFilesTest {
 
     @Test
     void cellsAreStoredInTheSchemasOrder() {
-        Source source = parser.open(body("B,Key,a\n2,k,1\n"), PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
-                .join();
+        Source source =
+                parser.open(body("B,Key,a\n2,k,1\n"), PLAIN, 1, Long.MAX_VALUE).join();
         assertThat(Uploads.parse(source, new Schema(List.of("a", "key", "b"), 1))
                         .rows())
                 .containsExactly(List.of("k", "1", "2"));
+    }
+
+    @Test
+    void noChunkEndsInACellWhoseQuoteOpenedFarBefore() {
+        StringBuilder file = new StringBuilder("k,v\n");
+        for (int row = 0; row < 100; row++) {
+            file.append(row).append(",\"").append("a,b\n".repeat(12_000 + row)).append("\"\n");
+        }
+        Body body = body(file.toString().getBytes(UTF_8), () -> 250_007);
+        assertThat(Uploads.parse(parser, body, PLAIN, 1).rows()).hasSize(100);
     }
 
     @Test
@@ -301,8 +310,7 @@ class CsvFilesTest {
     }
 
     private String skip(Body body, Dialect dialect) {
-        try (Source source =
-                parser.open(body, dialect, 1, Long.MAX_VALUE, DigestKind.PIECES).join()) {
+        try (Source source = parser.open(body, dialect, 1, Long.MAX_VALUE).join()) {
             return source.skip().join();
         }
     }

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
 import java.util.List;
@@ -86,11 +85,7 @@ class LeftOutLinesTest {
     @Test
     void tableWithTheHeadersColumnsSettlesTheDoubt() {
         try (RowParser.Source source = parser.open(
-                        body("# Ann,Bob\nk,v\na,x\n"),
-                        Uploads.dialect("comment=#"),
-                        1,
-                        Long.MAX_VALUE,
-                        DigestKind.PIECES)
+                        body("# Ann,Bob\nk,v\na,x\n"), Uploads.dialect("comment=#"), 1, Long.MAX_VALUE)
                 .join()) {
             assertThat(source.headerFor(() -> List.of("V", "k"))).containsExactly("k", "v");
             assertThat(refusal(() -> source.headerFor(() -> List.of("Ann", "Bob"))))

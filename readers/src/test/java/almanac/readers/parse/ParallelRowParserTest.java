@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
-import almanac.engine.port.DigestKind;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser.Reading;
 import almanac.engine.port.RowParser.Source;
@@ -93,8 +92,7 @@ class ParallelRowParserTest {
                                 thenWaits(numbered(sender == 0 ? 2_000_000 : 20_000), new CompletableFuture<>()),
                                 PLAIN,
                                 1,
-                                Long.MAX_VALUE,
-                                DigestKind.PIECES)
+                                Long.MAX_VALUE)
                         .join());
                 stalled.add(sources.getLast().read(SCHEMA, Uploads.Gathering::new));
                 if (sender > 0) {
@@ -124,7 +122,7 @@ class ParallelRowParserTest {
                     asked.add(piece);
                     return piece;
                 });
-                parser.open(slow, PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
+                parser.open(slow, PLAIN, 1, Long.MAX_VALUE)
                         .thenAccept(source ->
                                 source.read(SCHEMA, Uploads.Gathering::new).discardRest());
             }
@@ -149,7 +147,7 @@ class ParallelRowParserTest {
     @Test
     void smallUploadsFinishWhileEveryBulkThreadIsTaken() {
         try (ParallelRowParser parser = Uploads.parser(1, 256 << 20);
-                Source large = parser.open(body(numbered(200_000)), PLAIN, 1, Long.MAX_VALUE, DigestKind.PIECES)
+                Source large = parser.open(body(numbered(200_000)), PLAIN, 1, Long.MAX_VALUE)
                         .join()) {
             CompletableFuture<Void> taken = new CompletableFuture<>();
             CompletableFuture<Void> released = new CompletableFuture<>();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
-import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
@@ -120,8 +119,8 @@ class RangeFilesTest {
 
     /** Each row is its stored key, and then all its cells. */
     private List<List<String>> read(String file, RowParser.Dialect dialect) {
-        try (RowParser.Source source = parser.open(Uploads.body(file), dialect, 1, Long.MAX_VALUE, DigestKind.PIECES)
-                .join()) {
+        try (RowParser.Source source =
+                parser.open(Uploads.body(file), dialect, 1, Long.MAX_VALUE).join()) {
             return Uploads.parse(
                             source, Schema.of(source.header(), source.header().subList(0, 1), KeyKind.Match.CIDR))
                     .rows();

@@ -10,7 +10,6 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.DigestKind;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
@@ -78,8 +77,7 @@ final class Uploads {
     record Parsed(List<List<String>> rows, LineNumbers lines, RowParser.Totals totals) {}
 
     static Parsed parse(RowParser parser, Body body, Dialect dialect, int part) {
-        try (Source source = parser.open(body, dialect, part, Long.MAX_VALUE, DigestKind.PIECES)
-                .join()) {
+        try (Source source = parser.open(body, dialect, part, Long.MAX_VALUE).join()) {
             return parse(source, new Schema(source.header(), 0));
         }
     }
@@ -99,8 +97,7 @@ final class Uploads {
     }
 
     static Table table(RowParser parser, Body body, Dialect dialect, Duplicates duplicates) {
-        try (Source source =
-                parser.open(body, dialect, 1, Long.MAX_VALUE, DigestKind.PIECES).join()) {
+        try (Source source = parser.open(body, dialect, 1, Long.MAX_VALUE).join()) {
             Map<String, List<String>> rows = new HashMap<>();
             for (List<String> row :
                     parse(source, new Schema(source.header(), 0)).rows()) {

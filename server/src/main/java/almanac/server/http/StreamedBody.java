@@ -216,9 +216,13 @@ final class StreamedBody implements Body {
         } else if (ready.isEmpty()) {
             waiting.complete(new byte[0]);
         } else {
+            // The reader sums a piece on the thread that hands it over.
+            Executor bearer = pieceBytes > FIRST_PIECE_BYTES ? exchange.capacity.workers() : Runnable::run;
             ready.remove()
-                    .handle((bytes, broken) ->
-                            broken == null ? waiting.complete(bytes) : waiting.completeExceptionally(broken));
+                    .handleAsync(
+                            (bytes, broken) ->
+                                    broken == null ? waiting.complete(bytes) : waiting.completeExceptionally(broken),
+                            bearer);
         }
     }
 }
