@@ -31,6 +31,8 @@ public final class Budget {
     static final long PATIENCE_MILLIS = 1000;
 
     private static final int TURNS_PER_TENANT = 4;
+    /** Half of the threads that wait for the disk. */
+    private static final int DISK_TURNS_PER_TENANT = 16;
     /** This part of the budget is for light work alone. */
     private static final int RESERVED_PART = 16;
     /** Even a lone request has small charges around it, for its connection, its head and its slot. They fit in this part. */
@@ -44,6 +46,7 @@ public final class Budget {
     private final Map<String, Long> held = new ConcurrentHashMap<>();
 
     private final Lines heavyWork;
+    private final Lines diskReads;
     private final Lines edits;
     private final Signal freed = new Signal();
     private final AtomicBoolean wantsWaking = new AtomicBoolean();
@@ -54,6 +57,8 @@ public final class Budget {
         this.bytes = bytes;
         this.free = new AtomicLong(bytes);
         this.heavyWork = new Lines(scheduler::monotonicMillis, _ -> TURNS_PER_TENANT, PATIENCE_MILLIS, this::refusal);
+        this.diskReads =
+                new Lines(scheduler::monotonicMillis, _ -> DISK_TURNS_PER_TENANT, PATIENCE_MILLIS, this::refusal);
         // An edit has its room already, so all of the patience is for its turn.
         this.edits = new Lines(scheduler::monotonicMillis, new EditWindow(), 2 * PATIENCE_MILLIS, this::refusal);
     }
@@ -95,10 +100,19 @@ public final class Budget {
 
     /** Runs a tenant's heavy work a few at a time, in order. Throws 429 if its turn came too late. Tasks only. */
     public <T> T inTurn(String tenant, Supplier<T> work) {
+        return inTurn(heavyWork, tenant, work);
+    }
+
+    /** The same for light lookups that wait for the disk, which does more the more it is asked at once. */
+    public <T> T inDiskTurn(String tenant, Supplier<T> work) {
+        return inTurn(diskReads, tenant, work);
+    }
+
+    private <T> T inTurn(Lines lines, String tenant, Supplier<T> work) {
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         ended.exceptionally(turn::completeExceptionally);
-        heavyWork.enter(tenant, 1, ended, () -> turn.complete(true));
+        lines.enter(tenant, 1, ended, () -> turn.complete(true));
         try {
             if (!turn.isDone() || turn.isCompletedExceptionally()) {
                 scheduler.await(turn);

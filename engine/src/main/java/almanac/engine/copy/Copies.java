@@ -13,6 +13,7 @@ import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
+import almanac.engine.storage.Residence;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.FileRef;
@@ -100,6 +101,10 @@ public final class Copies {
 
     public DiskWaits diskWaits() {
         return disk.waits();
+    }
+
+    public long bytesIn(Residence.Place place) {
+        return files.sets().residences().bytesIn(place);
     }
 
     public int count() {

@@ -3,6 +3,7 @@ package almanac.engine.copy;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
+import almanac.engine.storage.Residence;
 import almanac.engine.task.Signal;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.view.TableView;
@@ -22,11 +23,14 @@ public final class Copy {
     /** That of a loaded state, kept here too so that a lookup follows one reference less. */
     private volatile @Nullable TableView view;
 
+    /** Of its view's rows, if it has row files. */
+    private volatile @Nullable Residence residence;
+
     /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
     volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
 
     /** Counted without a lock by any thread, and so only roughly. */
-    public int keysLookedUp;
+    int keysLookedUp;
 
     /** Keys that the tenant has paid for ahead. A lost update only lets a few more through. */
     public int prepaidKeys;
@@ -61,6 +65,29 @@ public final class Copy {
     /** Null unless it may answer. Any thread. */
     public @Nullable TableView view() {
         return view;
+    }
+
+    /** Whether its rows are known not to be in memory. Any thread. */
+    public boolean isOnDisk() {
+        Residence rows = residence;
+        return rows != null && rows.isOnDisk();
+    }
+
+    /** Any thread. */
+    public void countKeys(int keys) {
+        keysLookedUp += keys;
+        Residence rows = residence;
+        if (rows != null) {
+            rows.countKeys(keys);
+        }
+    }
+
+    void moveTo(@Nullable Residence next) {
+        Residence former = residence;
+        if (former != null && next != null) {
+            next.succeed(former);
+        }
+        residence = next;
     }
 
     CopyState state() {
@@ -106,6 +133,7 @@ public final class Copy {
     }
 
     void empty() {
+        residence = null;
         become(CopyState.EMPTY);
     }
 

@@ -125,7 +125,11 @@ final class PropagationWorkflow {
             throw e;
         }
         copy.step = Step.APPLY;
-        publish(base, from.ranges().complete(apply(table, base, layers, files, rows), copy.view()), files);
+        TableView view = from.ranges().complete(apply(table, base, layers, files, rows), copy.view());
+        if (bringsRows || rows == null) {
+            copy.moveTo(rows == null ? null : sets.residenceOf(rows));
+        }
+        publish(base, view, files);
     }
 
     /** For an empty copy with a few bytes, all in packs, fetches them with no task, and says so: {@link #run} won't wait for the store. */

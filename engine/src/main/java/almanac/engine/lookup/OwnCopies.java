@@ -55,7 +55,7 @@ final class OwnCopies {
      */
     @Nullable
     Answer light(Copy copy, TableView view, boolean stale, Keys keys, int mostBytes) {
-        if (keys.count() > Lookups.LIGHT_KEYS) {
+        if (keys.count() > Lookups.LIGHT_KEYS || copy.isOnDisk()) {
             return null;
         }
         try {
@@ -73,7 +73,7 @@ final class OwnCopies {
     }
 
     boolean isCold(Copy copy) {
-        return copy.warmth.isCold(disk);
+        return copy.isOnDisk() || copy.warmth.isCold(disk);
     }
 
     /** Waits for the version as needed. */
@@ -153,41 +153,43 @@ final class OwnCopies {
         if (light != null || keys.count() > Lookups.LIGHT_KEYS || !isCold(copy)) {
             return light;
         }
-        return readInTurn(
-                table,
-                minVersion,
+        return budget.inDiskTurn(
                 table.tenant(),
-                (held, view) -> node.await(disk.readElsewhere(() -> held.warmth.find(disk, view, keys, mostBytes))));
+                () -> read(
+                        table,
+                        minVersion,
+                        (held, view) -> node.await(disk.readElsewhere(() -> held.isOnDisk()
+                                ? view.find(keys, mostBytes)
+                                : held.warmth.find(disk, view, keys, mostBytes)))));
     }
 
     /** {@code admit} is given the size of the rows, charges for them, and says whether to copy them. */
     private @Nullable Answer heavy(TableName table, Keys keys, long minVersion, Charge charge, LongPredicate admit) {
-        return readInTurn(table, minVersion, charge.tenant(), (_, view) -> {
-            SlicedLookup sliced =
-                    new SlicedLookup(node.scheduler(), view, keys, node.sizes().sliceBytes());
-            return admit.test(sliced.measure()) ? sliced.copy() : null;
-        });
+        return budget.inTurn(
+                charge.tenant(),
+                () -> read(table, minVersion, (_, view) -> {
+                    SlicedLookup sliced = new SlicedLookup(
+                            node.scheduler(), view, keys, node.sizes().sliceBytes());
+                    return admit.test(sliced.measure()) ? sliced.copy() : null;
+                }));
     }
 
     /** For a read that waits for other threads. */
-    private @Nullable Answer readInTurn(
-            TableName table, long minVersion, String payer, BiFunction<Copy, TableView, @Nullable Rows> read) {
-        return budget.inTurn(payer, () -> {
-            Copy copy = copies.get(table);
-            if (copy == null) {
-                throw noCopy(table);
-            }
-            TableView view = viewAt(copy, minVersion);
-            boolean stale = copies.isStale(copy);
-            return copies.keepingFiles(copy, view, () -> {
-                Rows rows = read.apply(copy, view);
-                return rows == null ? null : answer(copy, view, stale, rows);
-            });
+    private @Nullable Answer read(TableName table, long minVersion, BiFunction<Copy, TableView, @Nullable Rows> read) {
+        Copy copy = copies.get(table);
+        if (copy == null) {
+            throw noCopy(table);
+        }
+        TableView view = viewAt(copy, minVersion);
+        boolean stale = copies.isStale(copy);
+        return copies.keepingFiles(copy, view, () -> {
+            Rows rows = read.apply(copy, view);
+            return rows == null ? null : answer(copy, view, stale, rows);
         });
     }
 
     private Answer answer(Copy copy, TableView view, boolean stale, Rows rows) {
-        copy.keysLookedUp += rows.spans().length;
+        copy.countKeys(rows.spans().length);
         return new Answer(view.version(), stale, node.id(), view.schema(), rows);
     }
 

@@ -29,7 +29,10 @@ public interface MappedFiles {
      */
     CompletableFuture<KeyedFile> open(FileRef file, Route route);
 
-    /** As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. */
+    /**
+     * As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. Of a file that an
+     * earlier process left, only the end is checked, since each read checks its own bytes. If it is opened again, all of it is.
+     */
     CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route);
 
     /**
@@ -42,7 +45,7 @@ public interface MappedFiles {
     CompletableFuture<MemorySegment> makeWith(
             List<String> partners, String name, long expectedBytes, Consumer<Output> content);
 
-    /** Maps what {@link #make} once wrote under that name. Fails unless it is here and sound, with nothing to release. */
+    /** Maps what {@link #make} once wrote under that name. Fails, with nothing to release, unless it passes as for {@link #openRows}. */
     CompletableFuture<MemorySegment> find(String name);
 
     /** As {@link #release(FileRef)}, for a file that was made or found. */
@@ -57,6 +60,8 @@ public interface MappedFiles {
     long usableBytes();
 
     DiskWaits waits();
+
+    FileMemory memory();
 
     /** False while the disk fails, and for a while after. Any thread. */
     boolean isSound();

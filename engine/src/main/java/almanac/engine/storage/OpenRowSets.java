@@ -43,6 +43,8 @@ public final class OpenRowSets {
         public static final Partners NONE = new Partners(List.of(), 0);
     }
 
+    private record Open(IndexedRows rows, Residence residence) {}
+
     private record Kept(RowSet set, long untilMillis) {}
 
     private final Scheduler scheduler;
@@ -52,7 +54,8 @@ public final class OpenRowSets {
     /** The files that are held ahead of their set. Each counts as one user of its mapping. */
     private final Shared<FileRef, MemorySegment> staged;
 
-    private final Shared<Long, IndexedRows> indexed;
+    private final Shared<Long, Open> indexed;
+    private final Residences residences;
 
     /** The sets that nobody may be using, the one that was used longest ago first. */
     private final SequencedMap<Long, Kept> kept = new LinkedHashMap<>();
@@ -60,15 +63,19 @@ public final class OpenRowSets {
     public OpenRowSets(Scheduler scheduler, MappedFiles disk) {
         this.scheduler = scheduler;
         this.disk = disk;
+        residences = new Residences(scheduler, disk.memory());
         mapped = new Shared<>(scheduler, (file, _) -> disk.release(file));
         staged = new Shared<>(scheduler, (file, _) -> mapped.release(file));
-        indexed = new Shared<>(scheduler, (_, rows) -> {
+        indexed = new Shared<>(scheduler, (_, open) -> {
+            IndexedRows rows = open.rows();
+            residences.remove(open.residence());
             indexNames(rows.set(), rows.layout()).forEach(disk::release);
             rows.set().files().forEach(mapped::release);
         });
     }
 
     public void start() {
+        residences.start();
         Tasks.repeat(
                 scheduler,
                 "let go of row files",
@@ -94,7 +101,8 @@ public final class OpenRowSets {
      */
     public CompletableFuture<IndexedRows> acquire(
             RowSet set, KeyHash hash, Partners partners, Supplier<Map<FileRef, Route>> routes) {
-        return indexed.acquire(set.id(), () -> scheduler.spawn(() -> open(set, hash, partners, routes.get())));
+        return indexed.acquire(set.id(), () -> scheduler.spawn(() -> open(set, hash, partners, routes.get())))
+                .thenApply(Open::rows);
     }
 
     /** As {@link #acquire}, from the store, after making room among the sets that are only kept. */
@@ -116,11 +124,21 @@ public final class OpenRowSets {
 
     /** Null, with nothing to release, unless the set is open now. */
     public @Nullable IndexedRows acquireIfOpen(long id) {
-        IndexedRows rows = indexed.peek(id);
-        if (rows != null) {
-            indexed.acquire(id, CompletableFuture::new);
+        Open open = indexed.peek(id);
+        if (open == null) {
+            return null;
         }
-        return rows;
+        indexed.acquire(id, CompletableFuture::new);
+        return open.rows();
+    }
+
+    /** Of rows that the caller has acquired. */
+    public Residence residenceOf(IndexedRows rows) {
+        return requireNonNull(indexed.peek(rows.set().id())).residence();
+    }
+
+    public Residences residences() {
+        return residences;
     }
 
     public boolean isOpen(RowSet set) {
@@ -149,15 +167,21 @@ public final class OpenRowSets {
         }
     }
 
-    private IndexedRows open(RowSet set, KeyHash hash, Partners partners, Map<FileRef, Route> routes) {
+    private Open open(RowSet set, KeyHash hash, Partners partners, Map<FileRef, Route> routes) {
         Map<FileRef, CompletableFuture<MemorySegment>> files = new HashMap<>();
         routes.forEach((file, route) -> files.put(file, map(file, hash, route)));
         try {
-            List<Source> sources = awaitEach(set.files().stream()
-                    .map(file -> requireNonNull(files.get(file)))
-                    .toList());
+            Residence residence = new Residence(disk.memory());
+            List<Source> sources = awaitEach(
+                    residence,
+                    set.files().stream()
+                            .map(file -> requireNonNull(files.get(file)))
+                            .toList());
             try {
-                return index(scheduler.computed(() -> new OpenRows(set, hash, sources)), partners);
+                IndexedRows rows =
+                        index(scheduler.computed(() -> new OpenRows(set, hash, sources)), partners, residence);
+                residences.add(residence);
+                return new Open(rows, residence);
             } catch (RuntimeException | Error e) {
                 // A damaged file that a staging holds open would fail every later try too.
                 set.files().forEach(staged::discard);
@@ -173,7 +197,7 @@ public final class OpenRowSets {
         }
     }
 
-    private IndexedRows index(OpenRows rows, Partners partners) {
+    private IndexedRows index(OpenRows rows, Partners partners, Residence residence) {
         IndexLayout layout = new IndexLayout(rows);
         List<String> names = indexNames(rows.set(), layout);
         List<CompletableFuture<MemorySegment>> index =
@@ -194,7 +218,7 @@ public final class OpenRowSets {
         }
         settle(index);
         try {
-            return new IndexedRows(rows, layout, awaitEach(index));
+            return new IndexedRows(rows, layout, awaitEach(residence, index));
         } catch (RuntimeException | Error e) {
             IntStream.range(0, names.size())
                     .filter(file -> !index.get(file).isCompletedExceptionally())
@@ -219,10 +243,8 @@ public final class OpenRowSets {
         });
     }
 
-    private List<Source> awaitEach(List<CompletableFuture<MemorySegment>> files) {
-        return files.stream()
-                .<Source>map(file -> new Source.InMemory(scheduler.await(file)))
-                .toList();
+    private List<Source> awaitEach(Residence residence, List<CompletableFuture<MemorySegment>> files) {
+        return files.stream().map(file -> residence.add(scheduler.await(file))).toList();
     }
 
     /** Waits for all, whether or not they succeed. */

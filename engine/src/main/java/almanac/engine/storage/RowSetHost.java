@@ -94,7 +94,9 @@ public final class RowSetHost {
         // From here on, the transport charges a reply by its size until it has left.
         try (Charge charge = budget.open(Budget.NODES)) {
             charge.awaitInTurn(Math.min(REPLY_BYTES, budget.bytes() / 8));
-            return isQuick ? reading.apply(rows) : scheduler.await(scheduler.compute(() -> reading.apply(rows)));
+            return isQuick && !sets.residenceOf(rows).isOnDisk()
+                    ? reading.apply(rows)
+                    : scheduler.await(scheduler.compute(() -> reading.apply(rows)));
         } catch (CorruptFileException | CompletionException | InternalError unreadable) {
             // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
             sets.forget(rows.set());

@@ -414,6 +414,7 @@ class DamagedTablesTest {
     private static Operation commitOf(Scene scene, long id) {
         return scene.call(engine -> {
             Node node = engine.node();
+            node.catalog().awaitUntil(() -> node.catalog().get(Upload.FAMILY, Ids.text(id)) != null, 1000);
             Versioned<Upload> record = node.catalog().read(Upload.FAMILY, Ids.text(id));
             Table table = node.table(TABLE);
             return new Operation.CommitUpload(

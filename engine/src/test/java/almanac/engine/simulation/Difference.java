@@ -38,6 +38,17 @@ record Difference(
                 cluster.machines.forEach(machine -> machine.budgetBytes = 4 << 20);
                 restart(cluster.machines);
             }),
+            new Difference(
+                    "copies that don't fit the memory",
+                    (setup, _) -> {
+                        setup.keyedBytes = 12;
+                        setup.rowFileBytes = 1000;
+                    },
+                    (cluster, dice) -> {
+                        cluster.machines.forEach(machine -> machine.fileMemoryBytes = dice.oneOf(0, 5000));
+                        restart(cluster.machines);
+                    },
+                    (_, _) -> {}),
             fromTheStart("a bucket", (cluster, _) -> cluster.objects.becomeBucket(cluster)),
             // Unlike a story's weather it lasts, so it loses nothing: no read of a thousand slices would get through.
             fromTheStart(

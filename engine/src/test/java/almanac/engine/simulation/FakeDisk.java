@@ -35,6 +35,7 @@ final class FakeDisk implements MappedFiles {
     private final NavigableMap<String, byte[]> files;
     private final Set<String> opening = new HashSet<>();
     private final NavigableMap<String, byte[]> open = new TreeMap<>();
+    final FakeMemory memory;
     long capacityBytes = Integer.MAX_VALUE;
 
     /** Whether each read of a mapped file takes a millisecond more, and whether that is the disk's doing. */
@@ -52,6 +53,9 @@ final class FakeDisk implements MappedFiles {
         this.life = life;
         this.store = store;
         this.files = files;
+        this.memory = new FakeMemory(
+                life,
+                () -> open.values().stream().mapToLong(bytes -> bytes.length).sum());
     }
 
     /** Makes it fail from its next use on. */
@@ -159,6 +163,11 @@ final class FakeDisk implements MappedFiles {
                 return life.compute(read);
             }
         };
+    }
+
+    @Override
+    public FakeMemory memory() {
+        return memory;
     }
 
     @Override

@@ -26,6 +26,8 @@ final class Machine {
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
     /** A process takes it in when it starts. */
+    long fileMemoryBytes = Long.MAX_VALUE;
+
     long budgetBytes = BUDGET_BYTES;
 
     // Those of the latest process.
@@ -59,6 +61,7 @@ final class Machine {
                 peers);
         life = started;
         disk = new FakeDisk(life, store, files);
+        disk.memory.bytes = fileMemoryBytes;
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
         engine = new Engine(node, "admin", budgetBytes, parser, disk);
         engine.start();

@@ -80,8 +80,18 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
         }
     }
 
+    /** As {@link #verify(MemorySegment)}, as far as the length and the last bytes tell. */
+    public void verifyEnd(MemorySegment bytes) {
+        require(bytes.byteSize() == length && trailer(bytes) == checksum);
+    }
+
     private void verify(MemorySegment bytes, Function<MemorySegment, ByteBuffer> read) {
-        if (bytes.byteSize() != length || crc(bytes, read) != checksum || trailer(bytes) != checksum) {
+        verifyEnd(bytes);
+        require(crc(bytes, read) == checksum);
+    }
+
+    private void require(boolean isSound) {
+        if (!isSound) {
             throw new CorruptFileException("the file at " + address + " fails its checksum");
         }
     }

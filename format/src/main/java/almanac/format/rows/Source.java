@@ -27,13 +27,17 @@ public interface Source {
             return bytes.byteSize();
         }
 
-        /** Loads up to four cache lines. The processor follows a longer read by itself. */
         @Override
         public int expect(long offset, int length) {
-            int sum = byteAt(offset) + byteAt(offset + Math.min(length - 1, CACHE_LINE_BYTES));
+            return touch(bytes, offset, length);
+        }
+
+        /** Loads up to four cache lines. The processor follows a longer read by itself. */
+        public static int touch(MemorySegment bytes, long offset, int length) {
+            int sum = byteAt(bytes, offset) + byteAt(bytes, offset + Math.min(length - 1, CACHE_LINE_BYTES));
             if (length > 2 * CACHE_LINE_BYTES) {
-                sum += byteAt(offset + 2 * CACHE_LINE_BYTES)
-                        + byteAt(offset + Math.min(length - 1, 3 * CACHE_LINE_BYTES));
+                sum += byteAt(bytes, offset + 2 * CACHE_LINE_BYTES)
+                        + byteAt(bytes, offset + Math.min(length - 1, 3 * CACHE_LINE_BYTES));
             }
             return sum;
         }
@@ -43,7 +47,7 @@ public interface Source {
             MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, at, length);
         }
 
-        private int byteAt(long offset) {
+        private static int byteAt(MemorySegment bytes, long offset) {
             return bytes.get(ValueLayout.JAVA_BYTE, offset);
         }
     }

@@ -3,6 +3,7 @@ package almanac.server.copy;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
+import almanac.engine.port.FileMemory;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
@@ -19,6 +20,7 @@ import almanac.server.compress.CompressingStore;
 import almanac.server.compress.Unpacker;
 import almanac.server.copy.Mappings.Offer;
 import almanac.server.disk.ObjectRules;
+import almanac.server.disk.PageCache;
 import almanac.server.store.Neighbours;
 import almanac.server.store.Trash;
 import java.io.IOException;
@@ -29,7 +31,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,7 +47,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Downloads large files into one folder, verifies them and maps them. Nothing is synced: a file that a crash leaves torn
- * fails its checksum at the next start, and is fetched again.
+ * fails a check at the next start or at a read, and is fetched again.
  */
 public final class CopyFolder implements MappedFiles {
     private static final Logger LOG = LoggerFactory.getLogger(CopyFolder.class);
@@ -52,6 +56,8 @@ public final class CopyFolder implements MappedFiles {
 
     /** A disk that passes a small test may still fail a large file, so work that can stay away does for this long. */
     private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long MEMORY_LOOK_MILLIS = 250;
 
     private interface Download {
         MemorySegment by(Transfer transfer) throws IOException;
@@ -66,6 +72,11 @@ public final class CopyFolder implements MappedFiles {
     }
 
     private final DiskWaits waits = new PageFaults();
+    private final CopyMemory memory = new CopyMemory();
+
+    /** The files of an earlier process that this one has yet to open. */
+    private final Set<Path> inherited = ConcurrentHashMap.newKeySet();
+
     private final Path folder;
     private final CopyDisk disk;
     private final PackedFiles packed;
@@ -99,6 +110,12 @@ public final class CopyFolder implements MappedFiles {
                 threads,
                 new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond, troubles)),
                 Mappings.mostOnThisMachine());
+        // A RAM disk's files are in memory, however many they are.
+        if (!Files.getFileStore(folder).type().equals("tmpfs")) {
+            FreeMemory free = new FreeMemory(Path.of("/"));
+            Runnable look = () -> troubles.attempt("read the free memory", () -> noteMemory(free));
+            upkeep.scheduleWithFixedDelay(look, 0, MEMORY_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 
     CopyFolder(
@@ -108,13 +125,17 @@ public final class CopyFolder implements MappedFiles {
             Predicate<String> isOnThisHost,
             int threads,
             CopyDisk disk,
-            long mostMappings) {
+            long mostMappings)
+            throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            files.forEach(inherited::add);
+        }
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
         this.spillFile = new SpillFile(folder, disk, Duration.ofMinutes(5));
 
-        this.mappings = new Mappings(disk, upkeep, mostMappings);
+        this.mappings = new Mappings(disk, memory, upkeep, mostMappings);
         this.offers = new Offers(mappings, packed);
         this.store = store;
         this.neighbours = neighbours;
@@ -173,7 +194,7 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public CompletableFuture<MemorySegment> find(String name) {
         return load(name, downloads.first(), path -> {
-            MemorySegment kept = mappings.mapIfSound(path, Offer.AS_IT_IS, bytes -> MadeFile.verify(path, bytes));
+            MemorySegment kept = keptMade(path, Offer.AS_IT_IS, _ -> {});
             if (kept == null) {
                 throw new MissingObjectException(name);
             }
@@ -208,6 +229,11 @@ public final class CopyFolder implements MappedFiles {
     }
 
     @Override
+    public FileMemory memory() {
+        return memory;
+    }
+
+    @Override
     public long usableBytes() {
         return disk.usableBytes();
     }
@@ -239,6 +265,7 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public void deleteLeftovers() {
         upkeep.execute(() -> {
+            inherited.clear();
             try (Stream<Path> files = Files.list(folder)) {
                 files.filter(path -> !Trash.holds(path) && !packed.holds(path)).forEach(mappings::discardIfUnused);
             } catch (IOException e) {
@@ -318,10 +345,10 @@ public final class CopyFolder implements MappedFiles {
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {
             Steps steps = new Steps(draft);
             transfer.into(steps);
-            steps.flush();
+            steps.finish();
         }
 
-        return mappings.map(path, Offer.AS_IT_IS, bytes -> MadeFile.verify(path, bytes));
+        return mapWritten(path, Offer.AS_IT_IS, bytes -> MadeFile.verifyEnd(path, bytes));
     }
 
     private MemorySegment makeShared(String name, Path path, long expectedBytes, Consumer<Output> content)
@@ -340,29 +367,31 @@ public final class CopyFolder implements MappedFiles {
         try (PackedFiles.Recording recording = packed.new Recording()) {
             try (CopyDisk.Draft draft =
                     disk.create(path, file.length(), address(file).kind())) {
-                Unpacker unpacker = new Unpacker(file.length(), draft);
+                Steps steps = new Steps(draft);
+                Unpacker unpacker = new Unpacker(file.length(), steps);
                 transfer.into((position, piece) -> {
                     if (route.passedOn()) {
                         recording.accept(position, piece);
                     }
                     unpacker.accept(position, piece);
                 });
+                steps.finish();
             }
-            MemorySegment bytes = mappings.map(path, offer, file::verify);
+            MemorySegment bytes = mapWritten(path, offer, file::verifyEnd);
             recording.keep(nameOf(file));
             return bytes;
         }
     }
 
     private MemorySegment keptOrFetched(FileRef file, Path path, Route route, Offer offer) throws IOException {
-        MemorySegment kept = mappings.mapIfSound(path, offer, file::verifyMapped);
+        boolean unread = inherited.remove(path) && file.isRowFile();
+        MemorySegment kept = mappings.mapIfSound(path, offer, !unread, unread ? file::verifyEnd : file::verifyMapped);
         return kept != null ? kept : fetch(file, path, route, transfer -> download(file, path, route, offer, transfer));
     }
 
     /** Neighbours have it only upgraded, so it comes from the store. */
     private MemorySegment upgraded(FileRef file, KeyHash hash, Path path) throws IOException {
-        MemorySegment kept = mappings.mapIfSound(path, Offer.NOTHING, bytes -> {
-            MadeFile.verify(path, bytes);
+        MemorySegment kept = keptMade(path, Offer.NOTHING, bytes -> {
             // The earlier release kept another form under this name.
             RowFile.verifyCatalog(file, new Source.InMemory(MadeFile.content(bytes)));
         });
@@ -386,7 +415,33 @@ public final class CopyFolder implements MappedFiles {
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {
             MadeFile.write(path, content, draft);
         }
-        return mappings.map(path, offer, MemorySegment::load);
+        return mapWritten(path, offer, _ -> {});
+    }
+
+    /** Where memory is scarce, any thread that needs a page might otherwise wait until these have been written. */
+    private MemorySegment mapWritten(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
+        boolean scarce = memory.isScarce();
+        if (scarce) {
+            PageCache.writeBack(path);
+        }
+        return mappings.map(path, offer, !scarce, verify);
+    }
+
+    private @Nullable MemorySegment keptMade(Path path, Offer offer, Consumer<MemorySegment> verifyContent)
+            throws IOException {
+        boolean unread = inherited.remove(path);
+        Consumer<MemorySegment> verify =
+                unread ? bytes -> MadeFile.verifyEnd(path, bytes) : bytes -> MadeFile.verify(path, bytes);
+        return mappings.mapIfSound(path, offer, !unread, verify.andThen(verifyContent));
+    }
+
+    private void noteMemory(FreeMemory free) {
+        Runtime heap = Runtime.getRuntime();
+        try {
+            memory.note(mappings.bytes(), free.bytes(), heap.maxMemory() - heap.totalMemory());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String nameOf(FileRef file) {

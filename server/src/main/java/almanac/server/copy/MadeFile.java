@@ -21,28 +21,16 @@ import java.util.zip.CRC32C;
 final class MadeFile {
     private static final ValueLayout.OfInt CHECKSUM = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
-    private static final int STEP_BYTES = 256 << 10;
-
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     private MadeFile() {}
 
     static void write(Path path, Consumer<Output> content, ObjectStore.Sink sink) {
-        CRC32C crc = new CRC32C();
         Steps steps = new Steps(sink);
-        content.accept((bytes, length) -> {
-            for (int from = 0; from < length; from += STEP_BYTES) {
-                int step = Math.min(STEP_BYTES, length - from);
-                crc.update(bytes, from, step);
-                steps.add(ByteBuffer.wrap(bytes, from, step));
-            }
-        });
-        byte[] name = bytesOf(checkOfName(path));
-        crc.update(name);
-        steps.add(ByteBuffer.wrap(name));
-        steps.add(ByteBuffer.wrap(bytesOf((int) crc.getValue())));
-        steps.flush();
+        content.accept((bytes, length) -> steps.add(ByteBuffer.wrap(bytes, 0, length)));
+        steps.add(ByteBuffer.wrap(bytesOf(checkOfName(path))));
+        steps.add(ByteBuffer.wrap(bytesOf(steps.checksum())));
+        steps.finish();
     }
 
     static MemorySegment content(MemorySegment file) {
@@ -51,6 +39,14 @@ final class MadeFile {
 
     /** Throws {@link CorruptFileException} unless the file is whole, and was written under that name. */
     static void verify(Path path, MemorySegment file) {
+        verifyEnd(path, file);
+        int length = (int) file.byteSize();
+        new FileRef(new Address.Inline(new byte[0]), length, file.get(CHECKSUM, length - Integer.BYTES), 0, 0)
+                .verifyMapped(file);
+    }
+
+    /** The same, as far as its last bytes tell. */
+    static void verifyEnd(Path path, MemorySegment file) {
         long length = file.byteSize();
         if (length <= TRAILER_BYTES || length > Integer.MAX_VALUE) {
             throw new CorruptFileException("a local file has been cut short");
@@ -58,8 +54,6 @@ final class MadeFile {
         if (file.get(CHECKSUM, length - TRAILER_BYTES) != checkOfName(path)) {
             throw new CorruptFileException("a local file wasn't written under its name");
         }
-        new FileRef(new Address.Inline(new byte[0]), (int) length, file.get(CHECKSUM, length - Integer.BYTES), 0, 0)
-                .verifyMapped(file);
     }
 
     private static byte[] bytesOf(int check) {

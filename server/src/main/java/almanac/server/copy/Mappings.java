@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,10 @@ final class Mappings {
         NOTHING
     }
 
-    private record Mapping(Arena arena, long bytes, Offer offer) {}
+    private record Mapping(Arena arena, MemorySegment bytes, Offer offer) {}
 
     private final CopyDisk disk;
+    private final CopyMemory memory;
     private final long most;
     private final ScheduledExecutorService upkeep;
     private final Map<Path, Mapping> mapped = new ConcurrentHashMap<>();
@@ -46,10 +48,12 @@ final class Mappings {
     /** For each file, how many loads and mappings are using it. Guards their deletion. */
     private final Map<Path, Integer> users = new HashMap<>();
 
+    private final AtomicLong mappedBytes = new AtomicLong();
     private long nextUnmapNanos = System.nanoTime();
 
-    Mappings(CopyDisk disk, ScheduledExecutorService upkeep, long most) {
+    Mappings(CopyDisk disk, CopyMemory memory, ScheduledExecutorService upkeep, long most) {
         this.disk = disk;
+        this.memory = memory;
         this.upkeep = upkeep;
         this.most = most;
     }
@@ -86,27 +90,31 @@ final class Mappings {
         }
     }
 
-    /** Going over the mapping also takes the page faults that lookups would otherwise meet. */
+    /** @param load whether to take the page faults now that lookups would otherwise meet */
     @SuppressWarnings("MustBeClosedChecker") // The arena lives until the file is released.
-    MemorySegment map(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
+    MemorySegment map(Path path, Offer offer, boolean load, Consumer<MemorySegment> verify) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            memory.admit(bytes, load);
             verify.accept(bytes);
-            ReadAhead.turnOff(bytes);
-            mapped.put(path, new Mapping(arena, bytes.byteSize(), offer));
+            mapped.put(path, new Mapping(arena, bytes, offer));
+            mappedBytes.addAndGet(bytes.byteSize());
             return bytes;
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;
+        } catch (InternalError fault) {
+            arena.close();
+            throw new CorruptFileException(path.getFileName() + " can't be read");
         }
     }
 
     @Nullable
-    MemorySegment mapIfSound(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
+    MemorySegment mapIfSound(Path path, Offer offer, boolean load, Consumer<MemorySegment> verify) throws IOException {
         if (Files.exists(path)) {
             try {
-                return map(path, offer, verify);
+                return map(path, offer, load, verify);
             } catch (CorruptFileException _) {
                 // Torn by a crash, or gone bad. An old view may still map it, so it is replaced and not rewritten.
                 Files.delete(path);
@@ -118,8 +126,10 @@ final class Mappings {
     /** One thread at a time. */
     void release(Path path) {
         Mapping closing = requireNonNull(mapped.remove(path));
+        memory.forget(closing.bytes());
+        mappedBytes.addAndGet(-closing.bytes().byteSize());
         long now = System.nanoTime();
-        long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes() / BYTES_PER_PAUSE_MILLI);
+        long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes().byteSize() / BYTES_PER_PAUSE_MILLI);
         nextUnmapNanos = Math.max(
                 nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis),
                 now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
@@ -144,6 +154,6 @@ final class Mappings {
     }
 
     long bytes() {
-        return mapped.values().stream().mapToLong(Mapping::bytes).sum();
+        return mappedBytes.get();
     }
 }

@@ -107,7 +107,7 @@ final class SpillFile {
         FileChannel file = rest.file();
         long position = rest.position() + rest.bytes().byteSize();
         MemorySegment region = file.map(FileChannel.MapMode.READ_ONLY, position, bytes, Arena.global());
-        ReadAhead.turnOff(region);
+        Advice.RANDOM.give(region);
         return new Slot(file, position, region);
     }
 

@@ -1,27 +1,43 @@
 package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
+import almanac.format.bytes.CorruptFileException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * Gathers the pieces of a file, which come in order, into writes of 2 MiB. Linux then keeps and maps it in huge pages, which
- * spares faults now and lookups' TLB misses later. A thread has one at a time.
+ * spares faults now and lookups' TLB misses later. It sums them on the way. A thread has one at a time.
  */
 final class Steps implements ObjectStore.Sink {
     private static final int STEP_BYTES = 2 << 20;
+
+    /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
+    private static final int SUMMED_BYTES = 256 << 10;
+
+    /** The CRC-32C of any bytes that end in that of the others. */
+    private static final int RESIDUE = 0x48674bc7;
+
     private static final ThreadLocal<ByteBuffer> BUFFERS =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(STEP_BYTES));
 
     private final ObjectStore.Sink file;
     private final ByteBuffer step = BUFFERS.get().clear();
+    private final CRC32C crc = new CRC32C();
     private long written;
 
     Steps(ObjectStore.Sink file) {
         this.file = file;
     }
 
+    /** A stream may start over. */
     @Override
     public void accept(long position, ByteBuffer piece) {
+        if (position == 0) {
+            written = 0;
+            step.clear();
+            crc.reset();
+        }
         add(piece);
     }
 
@@ -30,14 +46,26 @@ final class Steps implements ObjectStore.Sink {
             if (!step.hasRemaining()) {
                 flush();
             }
-            int bytes = Math.min(step.remaining(), piece.remaining());
+            int bytes = Math.min(SUMMED_BYTES, Math.min(step.remaining(), piece.remaining()));
+            crc.update(piece.slice(piece.position(), bytes));
             step.put(piece.slice(piece.position(), bytes));
             piece.position(piece.position() + bytes);
         }
     }
 
-    /** Call at the end. */
-    void flush() {
+    int checksum() {
+        return (int) crc.getValue();
+    }
+
+    /** Throws {@link CorruptFileException} unless the file ends in its checksum. */
+    void finish() {
+        if (checksum() != RESIDUE) {
+            throw new CorruptFileException("a file that was fetched fails its checksum");
+        }
+        flush();
+    }
+
+    private void flush() {
         int bytes = step.position();
         file.accept(written, step.flip());
         written += bytes;

@@ -27,6 +27,8 @@ public final class MetricHelp {
             entry("erasure_pending_tables", "Purged or deleted tables whose bytes the cleaner has yet to erase"),
             entry("tls_seconds_left", "Until the first of the node's certificates, or its authority's, expires"),
             entry("serve_copies", "Tables of which the node has a copy"),
+            entry("serve_held_bytes", "Of busy copies, held in the node's own memory because not all copies fit"),
+            entry("serve_on_disk_bytes", "Of copies that are read from the disk"),
             entry("serve_lag_ms", "Since the least fresh copy was known to be current; past 5000 it is stale"),
             entry("commit_compaction_debt_runs", "Runs that wait for compaction, over this committer's tables"),
             entry("build_running_uploads", "Uploads that this builder is working on"),

@@ -15,6 +15,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Upload;
+import almanac.engine.storage.Residence;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.config.TlsFiles;
@@ -331,6 +332,8 @@ final class NodeStatus {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("copies", copies.count());
         status.put("lag_ms", copies.lagMillis());
+        status.put("held_bytes", copies.bytesIn(Residence.Place.HELD));
+        status.put("on_disk_bytes", copies.bytesIn(Residence.Place.ON_DISK));
         status.put("workflows", lagging.stream().map(NodeStatus::describe).toList());
         return status;
     }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.FileMemory;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.MissingObjectException;
@@ -31,6 +32,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
@@ -126,6 +128,61 @@ class CopyFolderTest {
 
         Files.move(onlyFile(), folder.resolve("index-2"));
         assertThatThrownBy(copies(NOBODY, 0).find("index/2")::join).hasCauseInstanceOf(MissingObjectException.class);
+    }
+
+    @Test
+    void restartChecksOnlyTheEndOfAMadeFileButItsNextOpeningAllOfIt() throws IOException {
+        copies(NOBODY, 0)
+                .make("index/1", 1000, output -> output.write(new byte[1000], 1000))
+                .join();
+        try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[] {1}), 500);
+        }
+        CopyFolder copies = copies(NOBODY, 0);
+        assertThat(copies.memory().cameLoaded(copies.find("index/1").join())).isFalse();
+
+        copies.release("index/1");
+        assertThatThrownBy(copies.find("index/1")::join).hasCauseInstanceOf(MissingObjectException.class);
+    }
+
+    @Test
+    void fileWithOneWrongBitOnItsWayIsNotKeptAndOneThatStartsOverIs() throws IOException {
+        byte[] flipped = CONTENT.clone();
+        flipped[flipped.length / 2] ^= 1;
+        List<String> asked = new ArrayList<>();
+        Neighbours neighbours = (node, _, _, sink) -> {
+            asked.add(node);
+            sink.accept(0, ByteBuffer.wrap(flipped));
+            if (node.equals("again")) {
+                sink.accept(0, ByteBuffer.wrap(CONTENT));
+            }
+        };
+        KeyedFile file = copies(neighbours, 0)
+                .open(FILE, new Route(List.of("flips", "again", "last"), false))
+                .join();
+        assertThat(file.bytes().toArray(ValueLayout.JAVA_BYTE)).isEqualTo(CONTENT);
+        assertThat(asked).containsExactly("flips", "again");
+    }
+
+    @Test
+    void heldFilesKeepTheirBytesWithoutTheDiskUntilTheyAreReleased() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0);
+        byte[] large = new byte[(5 << 20) + 3];
+        new Random(1).nextBytes(large);
+        MemorySegment made = copies.make("index", 0, output -> output.write(large, large.length))
+                .join();
+        FileMemory.Held held =
+                copies.memory().hold(List.of(made, made.asSlice(7, 9))).join();
+        Files.write(onlyFile(), new byte[0]);
+
+        assertThat(held.files().getFirst().mismatch(MemorySegment.ofArray(large)))
+                .isEqualTo(-1);
+        assertThat(held.files().getLast().mismatch(MemorySegment.ofArray(large).asSlice(7, 9)))
+                .isEqualTo(-1);
+        assertThatThrownBy(copies.memory().hold(List.of(made))::join).hasMessageContaining("can't be read into memory");
+        held.release();
+        StoreCluster.await(
+                "it is unmapped", () -> !held.files().getFirst().scope().isAlive());
     }
 
     @Test

@@ -1,0 +1,99 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Answer;
+import almanac.engine.lookup.Lookups;
+import almanac.engine.storage.Residence.Place;
+import almanac.format.cells.Keys;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScarceMemoryTest {
+    private static final TableName OTHER = new TableName("acme", "other");
+    private static final Keys KEYS =
+            Keys.of(IntStream.range(0, 20).mapToObj(row -> "k" + row).toList());
+    private static final String FIRST = "a value that fills the file";
+    private static final String NEXT = "another that fills the file";
+
+    @Test
+    void busiestTableIsHeldAndTheOtherAnswersFromTheDiskUntilItIsBusier() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            lookUp(scene, node, TABLE, FIRST, 3);
+            assertThat(onLoop(node, TABLE).rows().cells(19)).containsExactly(FIRST);
+            assertThat(onLoop(node, OTHER)).isNull();
+
+            int diskReads = node.disk.memory.diskReads;
+            lookUp(scene, node, TABLE, FIRST, 10);
+            assertThat(node.disk.memory.diskReads).isEqualTo(diskReads);
+            lookUp(scene, node, OTHER, FIRST, 2);
+            assertThat(node.disk.memory.diskReads).isGreaterThan(diskReads);
+            assertThat(onLoop(node, TABLE))
+                    .as("after a short burst on the other")
+                    .isNotNull();
+
+            lookUp(scene, node, OTHER, FIRST, 20);
+            assertThat(onLoop(node, OTHER)).isNotNull();
+            assertThat(onLoop(node, TABLE)).isNull();
+            lookUp(scene, node, TABLE, FIRST, 1);
+            assertThat(node.disk.memory.heldBytes).isBetween(1L, node.disk.memory.bytes);
+        });
+    }
+
+    @Test
+    void newFileOfABusyTableIsHeldBeforeAnyoneAsksForIt() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            lookUp(scene, node, TABLE, FIRST, 10);
+            scene.replace("", file(40, NEXT));
+            scene.outside.sleep(2500);
+            assertThat(onLoop(node, TABLE).rows().cells(19)).containsExactly(NEXT);
+        });
+    }
+
+    @Test
+    void memoryIsGivenBackWhenOthersNeedItAndWhenItsTableGoes() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            long bytes = node.disk.memory.bytes;
+            lookUp(scene, node, TABLE, FIRST, 3);
+            node.disk.memory.bytes = 1;
+            lookUp(scene, node, TABLE, FIRST, 2);
+            assertThat(node.disk.memory.heldBytes).isZero();
+
+            node.disk.memory.bytes = bytes;
+            lookUp(scene, node, TABLE, FIRST, 2);
+            assertThat(node.disk.memory.heldBytes).isPositive();
+            scene.drop();
+            scene.cluster.within(10_000, "the other is in memory again", () -> onLoop(node, OTHER) != null);
+            assertThat(node.disk.memory.heldBytes).isZero();
+        });
+    }
+
+    private static Machine withRoomForOne(Scene scene) {
+        Machine node = scene.cluster.machine("serve-1");
+        scene.replace("", file(40, FIRST));
+        scene.send(scene.upload(OTHER, "", file(40, FIRST)));
+        scene.cluster.within(5000, "it has both", () -> onLoop(node, TABLE) != null && onLoop(node, OTHER) != null);
+        node.disk.memory.bytes = node.engine.copies().bytesIn(Place.CACHED) * 3 / 4;
+        return node;
+    }
+
+    private static void lookUp(Scene scene, Machine node, TableName table, String value, int seconds) {
+        for (int lookup = 0; lookup < 10 * seconds; lookup++) {
+            Answer answer = scene.outside.await(
+                    node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(table, KEYS, 1, 2000))));
+            assertThat(answer.copy()).isEqualTo(node.id);
+            assertThat(answer.rows().cells(19)).containsExactly(value);
+            scene.outside.sleep(100);
+        }
+    }
+
+    private static Answer onLoop(Machine node, TableName table) {
+        return node.engine.lookups().tryHere(table, KEYS, 1);
+    }
+}
