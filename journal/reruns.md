@@ -33,6 +33,7 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 | How an unchanged file is committed | `POST T/uploads/ID/commit?same_as=`, on the upload that would take the parts | A request of its own has a second key and a second base, and a rerun must ask both in the right order |
 | What makes two runs the same | The file's inode, size and ctime, or else a hash of its bytes | The path and ctime alone miss a job that dumps the same bytes again before it retries |
 | Whether a merge by the same user ends a replace's record | No | The rerun would be a new replace, and erase that merge |
+| Whether a merge ends another merge's record | Only if it came from the same path or command | At first any did. A tester then lost a value with a queue of change files that retries its failures. If none did, a job that writes one file anew would have a repeated change passed over |
 | A rerun whose upload was replaced since | Reports the old outcome, and says to run once more | Every rule that uploaded again by itself has erased somebody's rows |
 | Where records live | The state folder, with no expiry | A record that expires turns the same command into a new upload in silence |
 
@@ -42,9 +43,11 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 - Records of 0.2.0 are not read. That release started afresh under another build too.
 - Another build may cut a file elsewhere. So it gets a finished upload's outcome, but aborts an open one, and says so.
 - A pipe that is cut off before its end has no content to be known by. It has committed nothing, and its rerun is a new upload.
+- The Java client's `Csv.of(opener)` still takes a stream's end for the file's, so that half of the script clients-12 stays wrong. Refusing streams would break programs that follow the manual of 0.2.0. `Csv.ofOutput` is the cure for a process.
 
 ## Tests
 
 `RetryMatrixTest` cuts each kind of write at each point, lets a colleague make each kind of change, and sends it again to another node, through the Java client and the command line.
 `RerunTest` holds the rules for which runs are the same.
 `UploadTest.runThatIsKilledBeforeItsPartsKeepsItsBase` killed a run at the probe for the second key, which is gone. It now kills it at the commit by digest, and asserts the same.
+The script clients-3 loses the replies to all POSTs, which now begin with the opening, so its run rightly exits with 7. The matrix's shape `LAST_FILE` covers its case.

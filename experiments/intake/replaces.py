@@ -10,6 +10,8 @@ nodes = json.load(open(folder + "/cluster.json"))["nodes"]
 token = open(folder + "/admin.token").read().strip()
 url = next(node for node in nodes if "build" in node["roles"])["url"]
 target = "/v1/tenants/t/tables/hot/replace"
+LABELS = {".csv": ["Content-Type: text/csv"], ".gz": ["Content-Type: text/csv", "Content-Encoding: gzip"],
+          ".jsonl": ["Content-Type: application/x-ndjson"], ".parquet": ["Content-Type: application/vnd.apache.parquet"]}
 
 
 def threads():
@@ -27,7 +29,7 @@ def threads():
 
 def send(way, path):
     """Returns when the last byte left, if that is known."""
-    headers = [f"Authorization: Bearer {token}", f"Idempotency-Key: {time.time_ns()}", "Content-Type: text/csv"]
+    headers = [f"Authorization: Bearer {token}", f"Idempotency-Key: {time.time_ns()}", *LABELS[os.path.splitext(path)[1]]]
     if way == "cli":
         subprocess.run([checkout + "/bin/almanac", "upload", "t/hot", path, "-q", "--dir", folder], check=True, stdout=subprocess.DEVNULL)
     elif way == "curl":

@@ -57,6 +57,20 @@ class RerunTest {
     }
 
     @Test
+    void aMergeIsANewUploadAfterOtherChangesInItsOwnFileButNotInAnother() throws Exception {
+        String merge = "acme/queued rerun-a.csv --merge";
+        loseReply(merge);
+        assertThat(versionOf("acme/queued rerun-b.csv --merge")).isEqualTo(2);
+        assertThat(versionOf(merge)).isEqualTo(1);
+
+        loseReply(merge);
+        almanac.write("rerun-a.csv", "sku,note\nk1,other\n");
+        assertThat(versionOf(merge)).isEqualTo(4);
+        almanac.write("rerun-a.csv", "sku,note\nk1,a\n");
+        assertThat(versionOf(merge)).isEqualTo(5);
+    }
+
+    @Test
     void aJobThatStartsOverMergesItsChangesAgainOverItsWholeFile() throws Exception {
         String merge = "acme/two-steps rerun-b.csv --merge";
         loseReply(merge);

@@ -33,14 +33,19 @@ record Unsettled(
      *
      * @param options all that was typed and decides what the bytes do
      * @param stamp stays the same while the files are untouched. Null for a pipe
+     * @param origin a hash of the files' paths, or of the command that writes the bytes, which may hold a password. Null for a bare pipe
      */
-    record Command(Kind kind, String options, @Nullable String stamp) {
+    record Command(
+            Kind kind,
+            String options,
+            @Nullable String stamp,
+            @Nullable String origin) {
         boolean mayBe(Command other) {
             return kind == other.kind && options.equals(other.options) && (stamp == null) == (other.stamp == null);
         }
 
         boolean isSurely(Command other) {
-            return stamp != null && equals(other);
+            return mayBe(other) && stamp != null && stamp.equals(other.stamp);
         }
     }
 
@@ -56,11 +61,15 @@ record Unsettled(
         return mayBeEqual(cluster, clusterId);
     }
 
-    /** Whether the earlier one's command is a new upload after this. A whole file's isn't after a merge, which it would erase. */
+    /**
+     * Whether the earlier one's command is a new upload after this. Run again, it might erase a merge, so a merge ends only the
+     * changes that had its very origin, as when a job writes its one file anew.
+     */
     boolean supersedes(Unsettled earlier) {
-        return content != null
-                && earlier.isOf(cluster)
-                && (command.kind() == Kind.REPLACE || earlier.command.kind() != Kind.REPLACE);
+        boolean isNextOfJob = earlier.command.kind() != Kind.REPLACE
+                && command.origin() != null
+                && command.origin().equals(earlier.command.origin());
+        return content != null && earlier.isOf(cluster) && (command.kind() == Kind.REPLACE || isNextOfJob);
     }
 
     /** If so, the cluster might take its key for a new one. */

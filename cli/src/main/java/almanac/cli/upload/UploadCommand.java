@@ -16,8 +16,10 @@ import almanac.client.Table;
 import almanac.client.TableInfo;
 import almanac.client.UploadResult;
 import almanac.engine.core.FileFormat;
+import almanac.engine.core.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -202,7 +204,14 @@ public final class UploadCommand extends TableCommand {
     private Bookmark bookmark(Table table, ClusterInfo cluster, @Nullable String stamp) throws IOException {
         Unsettled.Kind kind =
                 options.merge ? Unsettled.Kind.MERGE : options.asEdits ? Unsettled.Kind.EDITS : Unsettled.Kind.REPLACE;
-        Unsettled.Command command = new Unsettled.Command(kind, typedOptions, stamp);
+        String origin = stamp == null
+                ? from
+                : paths.stream().map(Path::toAbsolutePath).toList().toString();
+        Unsettled.Command command = new Unsettled.Command(
+                kind,
+                typedOptions,
+                stamp,
+                origin == null ? null : HexFormat.of().formatHex(Sha256.of(origin)));
         Bookmark bookmark = new Bookmark(
                 UnsettledFile.of(table.name()),
                 cluster,
