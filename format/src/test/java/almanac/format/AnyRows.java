@@ -56,7 +56,7 @@ public final class AnyRows {
             case 2 -> new UUID(random.nextLong(), random.nextLong()).toString();
             case 3 ->
                 HexFormat.of().withUpperCase().toHexDigits(random.nextLong()).repeat(4);
-            case 4 -> "";
+            case 4 -> random.nextInt(20) == 0 ? "n" + random.nextInt(9999) : "";
             case 5 -> "tier".repeat(random.nextInt(8)) + "\0".repeat(random.nextInt(3));
             case 6 -> key;
             case 7 -> bytes(random, random.nextInt(20), 256);

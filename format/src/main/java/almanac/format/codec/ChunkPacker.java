@@ -32,6 +32,7 @@ public final class ChunkPacker {
         if (learner.review(chunk, codec, plainBytes, packedBytes)) {
             codec = learner.codecFor(chunk);
             fillStripes(chunk, hash, codec);
+            learner.count(codec, plainBytes, packedBytes);
         }
         return new Packed(codec, stripes, order.bytes, chunk.rows(), recordBytes);
     }

@@ -25,6 +25,9 @@ public final class Codec {
     /** For each field, the bit of the head at which its code starts, and that at which it ends. */
     private final int[] codeBounds;
 
+    /** For each field, how many from it on are {@link Blank}, up to a run. */
+    private final int[] blanks;
+
     private final int headBytes;
 
     /** The most that unpacking a head writes. */
@@ -44,6 +47,10 @@ public final class Codec {
         }
         headBytes = Math.ceilDiv(bit, Byte.SIZE);
         room = bytes;
+        blanks = new int[forms.length + 1];
+        for (int field = forms.length - 1; field >= 0; field--) {
+            blanks[field] = forms[field] instanceof Blank ? Math.min(Blank.MAX_RUN, blanks[field + 1] + 1) : 0;
+        }
     }
 
     /** Leaves every cell as it is. */
@@ -99,12 +106,18 @@ public final class Codec {
         for (int field = 0; field < fields; field++) {
             int bit = codeBounds[2 * field];
             int codeEnd = codeBounds[2 * field + 1];
-            int code = (int) Words.bitsFrom(row, head, bit) & ~(-1 << (codeEnd - bit));
+            int bits = (int) Words.bitsFrom(row, head, bit);
+            int code = bits & ~(-1 << (codeEnd - bit));
             if (code == 0) {
                 out.size = at;
                 tail = columns[field].unpackText(row, tail, out, room);
                 bytes = out.bytes;
                 at = out.size;
+            } else if (blanks[field] > 0) {
+                int empty = Math.min(Integer.numberOfTrailingZeros(~bits), Math.min(blanks[field], fields - field));
+                Blank.unpack(bytes, at);
+                at += empty;
+                field += empty - 1;
             } else if (forms[field] instanceof Pattern pattern) {
                 at = pattern.unpack(code, row, head, codeEnd, bytes, at);
             } else if (forms[field] instanceof Dictionary dictionary) {

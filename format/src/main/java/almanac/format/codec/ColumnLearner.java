@@ -15,6 +15,9 @@ final class ColumnLearner {
     /** What a cell in the tail is charged beyond its bytes, since it takes several times as long to pack and to read. */
     private static final int TAIL_PENALTY_BITS = 16;
 
+    /** The same for a cell in the head, which takes several times as long as a {@link Blank} one. */
+    private static final int HEAD_PENALTY_BITS = 3;
+
     /** Symbols seldom leave less of a text than one part in so many. They aren't learnt where even that would lose. */
     private static final int BEST_TEXT_RATIO = 4;
 
@@ -49,6 +52,13 @@ final class ColumnLearner {
         sample = new Chunk(text.reach(text.size + Chunk.SLACK_BYTES), bounds, 2, examples.size());
     }
 
+    /** Whether that form holds nearly all of the sample, in well under its bytes. */
+    boolean isFittedBy(Form form) {
+        return attempt(form).misfits().size() <= cells.size() / 64
+                && (long) form.bits() * cells.size()
+                        < Byte.SIZE * attempt(Dictionary.EMPTY).misfitBytes() * 3 / 4;
+    }
+
     /** What the sample takes in that column. */
     long packedBytes(Column column) {
         return (long) column.form().bits() * cells.size() / Byte.SIZE + tailBytes(column);
@@ -61,6 +71,7 @@ final class ColumnLearner {
             forms.add(pattern);
         }
         if (!isKey) {
+            forms.add(new Blank());
             forms.add(new SameAsKey());
             forms.addAll(dictionaries());
         }
@@ -108,17 +119,21 @@ final class ColumnLearner {
     /** If tails keep that share of their cells' bytes. */
     private Trial cheapest(List<Trial> trials, double textShare) {
         return trials.stream()
-                .min(Comparator.comparingDouble(trial -> (double) trial.form().bits() * cells.size()
+                .min(Comparator.comparingDouble(trial -> (double) chargedBits(trial.form()) * cells.size()
                         + trial.misfits().size() * (Byte.SIZE + TAIL_PENALTY_BITS)
                         + trial.misfitBytes() * Byte.SIZE * textShare))
                 .orElseThrow();
     }
 
-    /** Without symbols, unless they save an eighth. */
+    private static int chargedBits(Form form) {
+        return form.bits() + (form instanceof Blank ? 0 : HEAD_PENALTY_BITS);
+    }
+
+    /** Without symbols, unless they save a quarter: coding a byte takes longer than sending it. */
     private Column withSymbols(Trial trial) {
         if (trial.misfitBytes() >= LEAST_TEXT_BYTES) {
             Column column = new Column(trial.form(), SymbolLearner.learn(trial.misfits()));
-            if (textShare(column, trial) < 7.0 / 8) {
+            if (textShare(column, trial) < 0.75) {
                 return column;
             }
         }

@@ -8,7 +8,7 @@ import almanac.format.bytes.Encoder;
  * How a column's cells are held in the heads of rows: a code, and perhaps more bits. Code 0 says that the cell doesn't fit
  * the form and is in the row's tail, so every form can hold every cell. Immutable.
  */
-sealed interface Form permits Dictionary, Pattern, SameAsKey {
+sealed interface Form permits Blank, Dictionary, Pattern, SameAsKey {
     int codeBits();
 
     /** With the code. */
@@ -28,6 +28,7 @@ sealed interface Form permits Dictionary, Pattern, SameAsKey {
             case Dictionary.NUMBER -> Dictionary.decode(in);
             case Pattern.NUMBER -> Pattern.decode(in);
             case SameAsKey.NUMBER -> new SameAsKey();
+            case Blank.NUMBER -> new Blank();
             default ->
                 throw new CorruptFileException("a column has form " + number + ", which this release can't read");
         };

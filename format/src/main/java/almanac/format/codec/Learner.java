@@ -1,11 +1,9 @@
 package almanac.format.codec;
 
-import almanac.format.codec.ColumnLearner.Example;
-import com.dynatrace.hash4j.random.PseudoRandomGenerator;
-import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,47 +13,33 @@ import org.jspecify.annotations.Nullable;
  * table has few codecs, and they stay in the caches of the cores that answer from it. An upload's threads share one.
  */
 public final class Learner {
-    private static final int SAMPLE_ROWS = 4096;
-
-    /** Of all columns together. With {@link #EXAMPLE_BYTES} it bounds what is kept between chunks. */
-    private static final int KEPT_CELLS = 16 << 10;
-
-    /** A longer cell fits no form, and its start says enough of its text. */
-    private static final int EXAMPLE_BYTES = 512;
-
     /** A column is learnt again if it has grown by this share of itself, and by a tenth of that of the frame. */
     private static final double WORSE = 0.1;
-
-    /** A form that also fits the earlier cells may take so many times the bytes of one that fits only the latest. */
-    private static final double WIDER = 1.25;
 
     /** Learning a column takes about as long as loading so many bytes, so a file is left plain until it has had them. */
     private static final int PLAIN_BYTES_PER_FIELD = 512 << 10;
 
     private static final int MOST_PLAIN_BYTES = 8 << 20;
 
-    /** A smaller chunk says too little of how well the codec fits. */
-    private static final int LEAST_REVIEWED_BYTES = 32 << 10;
+    /** Less says too little of how well the codec fits, so smaller chunks are reviewed together. */
+    private static final int LEAST_REVIEWED_BYTES = 256 << 10;
 
-    /** Learning takes time, and its result the copies' heaps. So a file has its columns learnt twice, so many more, and one for so many bytes. */
+    /**
+     * Learning takes time, and its result the copies' heaps. So a file gets two lessons for each column, so many more, and one
+     * for each so many bytes.
+     */
     private static final int SPARE_LESSONS = 16;
 
     private static final int BYTES_PER_LESSON = 32 << 20;
 
     private final int plainBytesPerField;
-    /** Seeded alike everywhere, so that the same chunks give the same codec. */
-    private final PseudoRandomGenerator random =
-            PseudoRandomGeneratorProvider.splitMix64_V1().create(0);
 
-    /** For each column, some of its last sample. With them a form widens, and doesn't swing between two kinds of cell. */
-    private final List<List<Example>> kept = new ArrayList<>();
+    /** Empty while the file is left plain. */
+    private final List<ColumnLessons> past = new ArrayList<>();
 
     private @Nullable Codec codec;
-
-    /** For each column, the share of its bytes that was left in the first frame after it was learnt, or NaN until then. */
-    private double[] usualShares = new double[0];
-
     private long seenBytes;
+    private long reviewedBytes;
     private int lessons;
 
     public Learner() {
@@ -73,99 +57,66 @@ public final class Learner {
         if (codec.fields() != chunk.fields()) {
             throw new IllegalArgumentException("the rows of one file differ in their number of cells");
         }
-        if (kept.isEmpty()
+        if (past.isEmpty()
                 && seenBytes + bytesOf(chunk) >= Math.min(MOST_PLAIN_BYTES, plainBytesPerField * chunk.fields())) {
-            usualShares = new double[chunk.fields()];
-            List<Column> columns = new ArrayList<>();
-            int[] rows = sampleRows(chunk);
-            for (int field = 0; field < chunk.fields(); field++) {
-                kept.add(List.of());
-                columns.add(learn(chunk, rows, field));
-            }
-            codec = new Codec(columns);
+            IntStream.range(0, chunk.fields()).forEach(field -> past.add(new ColumnLessons(field)));
+            codec = new Codec(past.stream().map(column -> learn(column, chunk)).toList());
         }
         return codec;
     }
 
-    /** Takes in each column's bytes before and after a chunk was packed. Returns whether to pack the chunk again. */
+    /**
+     * Takes in each column's bytes before and after a chunk was packed. Returns whether it has learnt from the chunk,
+     * which is then packed again and {@link #count counted}.
+     */
     synchronized boolean review(Chunk chunk, Codec used, long[] plainBytes, long[] packedBytes) {
-        long chunkBytes = Arrays.stream(plainBytes).sum();
-        seenBytes += chunkBytes;
-        if (kept.isEmpty() || chunkBytes < LEAST_REVIEWED_BYTES) {
+        seenBytes += Arrays.stream(plainBytes).sum();
+        count(used, plainBytes, packedBytes);
+        if (seenBytes - reviewedBytes < LEAST_REVIEWED_BYTES) {
             return false;
         }
-        long frameBytes = Arrays.stream(packedBytes).sum();
-        List<Column> columns = new ArrayList<>(codecFor(chunk).columns());
-        double allExcess = 0;
-        for (int field = 0; field < columns.size(); field++) {
-            if (!columns.get(field).equals(used.column(field))) {
-                continue;
-            }
-            if (Double.isNaN(usualShares[field])) {
-                usualShares[field] = (double) packedBytes[field] / plainBytes[field];
-            }
-            double usual = usualShares[field] * plainBytes[field];
-            double excess = packedBytes[field] - usual;
-            if (excess > WORSE * Math.max(usual, frameBytes / 10.0)
-                    && lessons < 2L * columns.size() + SPARE_LESSONS + seenBytes / BYTES_PER_LESSON) {
-                columns.set(field, learn(chunk, sampleRows(chunk), field));
-                allExcess += excess;
+        reviewedBytes = seenBytes;
+        List<Column> columns = new ArrayList<>(requireNonNull(codec).columns());
+        long allBytes = past.stream().mapToLong(ColumnLessons::packedBytes).sum();
+        int lessonsBefore = lessons;
+        for (int field = 0; field < past.size(); field++) {
+            ColumnLessons column = past.get(field);
+            long packed = column.packedBytes();
+            double usual = column.takeUsualBytes();
+            if (packed - usual > WORSE * Math.max(usual, allBytes / 10.0) && lessonsLeft() > 0) {
+                columns.set(field, learn(column, chunk));
             }
         }
-        if (allExcess > 0) {
+        if (lessons > lessonsBefore) {
             codec = new Codec(columns);
         }
-        return allExcess > WORSE * frameBytes;
+        return lessons > lessonsBefore;
     }
 
-    private int[] sampleRows(Chunk chunk) {
-        int count = Math.min(SAMPLE_ROWS, chunk.rows());
-        int[] rows = new int[count];
-        long all = chunk.rows();
-        Arrays.setAll(rows, at -> (int) (at * all / count) + random.uniformInt((int) (all / count)));
-        return rows;
-    }
-
-    private Column learn(Chunk chunk, int[] rows, int field) {
-        List<Example> examples = new ArrayList<>();
-        for (int row : rows) {
-            examples.add(new Example(startOf(chunk, row, 0), startOf(chunk, row, field)));
+    /** The chunk that a form was learnt from must count toward what is usual for it. Others may have outgrown it already. */
+    synchronized void count(Codec used, long[] plainBytes, long[] packedBytes) {
+        for (int field = 0; field < past.size(); field++) {
+            if (requireNonNull(codec).column(field).equals(used.column(field))) {
+                past.get(field).count(plainBytes[field], packedBytes[field]);
+            }
         }
-        shuffle(examples);
-        List<Example> earlier = kept.get(field);
-        int most = Math.min(SAMPLE_ROWS, KEPT_CELLS / chunk.fields());
-        List<Example> next = new ArrayList<>(earlier.subList(0, Math.min(earlier.size(), most * 3 / 4)));
-        next.addAll(examples.subList(0, Math.min(examples.size(), most - next.size())));
-        shuffle(next);
-        kept.set(field, next);
-        usualShares[field] = Double.NaN;
+    }
+
+    private long lessonsLeft() {
+        return 2L * past.size() + SPARE_LESSONS + seenBytes / BYTES_PER_LESSON - lessons;
+    }
+
+    private Column learn(ColumnLessons column, Chunk chunk) {
         lessons++;
-        ColumnLearner latest = new ColumnLearner(examples);
-        Column narrow = latest.best(field == 0);
-        if (earlier.isEmpty()) {
-            return narrow;
-        }
-        examples.addAll(earlier);
-        shuffle(examples);
-        Column wide = new ColumnLearner(examples).best(field == 0);
-        return latest.packedBytes(wide) <= WIDER * latest.packedBytes(narrow) ? wide : narrow;
-    }
-
-    private void shuffle(List<Example> examples) {
-        for (int at = 1; at < examples.size(); at++) {
-            Collections.swap(examples, at, random.uniformInt(at + 1));
-        }
+        return column.learn(chunk, lessonsLeft() < SPARE_LESSONS / 2);
     }
 
     private static long bytesOf(Chunk chunk) {
         int[] bounds = chunk.bounds();
-        return IntStream.range(0, chunk.rows() * chunk.fields())
-                .mapToLong(field -> bounds[2 * field + 1] - bounds[2 * field] + 1)
-                .sum();
-    }
-
-    private static byte[] startOf(Chunk chunk, int row, int field) {
-        int start = chunk.start(row, field);
-        return Arrays.copyOfRange(chunk.text(), start, Math.min(chunk.end(row, field), start + EXAMPLE_BYTES));
+        long bytes = 0;
+        for (int at = 0, end = 2 * chunk.rows() * chunk.fields(); at < end; at += 2) {
+            bytes += bounds[at + 1] - bounds[at] + 1;
+        }
+        return bytes;
     }
 }

@@ -200,7 +200,7 @@ final class Pattern implements Form {
     }
 
     private static long raiseLetters(long word, long hexadecimal, int gap) {
-        return word + aboveNine(word, hexadecimal) * gap;
+        return hexadecimal == 0 ? word : word + aboveNine(word, hexadecimal) * gap;
     }
 
     private static long aboveNine(long word, long hexadecimal) {

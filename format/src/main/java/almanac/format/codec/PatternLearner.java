@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class PatternLearner {
     private static final int RARE_ONE_IN = 512;
 
+    private final boolean anyDigits;
     private final int rare;
     private final int shortest;
     private final int longest;
@@ -15,7 +16,8 @@ final class PatternLearner {
     /** For each position, how often each byte is there. */
     private final int[][] counts;
 
-    private PatternLearner(List<byte[]> cells, int rare, int shortest, int longest) {
+    private PatternLearner(List<byte[]> cells, boolean anyDigits, int rare, int shortest, int longest) {
+        this.anyDigits = anyDigits;
         this.rare = rare;
         this.shortest = shortest;
         this.longest = longest;
@@ -31,13 +33,22 @@ final class PatternLearner {
 
     /** Null if the cells are too long, or too unlike. */
     static @Nullable Pattern learn(List<byte[]> cells) {
+        return learn(cells, /* anyDigits= */ false);
+    }
+
+    /** The same, with room for any digit wherever the cells have digits. */
+    static @Nullable Pattern withAnyDigits(List<byte[]> cells) {
+        return learn(cells, /* anyDigits= */ true);
+    }
+
+    private static @Nullable Pattern learn(List<byte[]> cells, boolean anyDigits) {
         int[] lengths = cells.stream().mapToInt(cell -> cell.length).sorted().toArray();
         int rare = lengths.length / RARE_ONE_IN;
         int longest = lengths[lengths.length - 1 - rare];
         if (longest > Pattern.MAX_CELL_BYTES) {
             return null;
         }
-        PatternLearner learner = new PatternLearner(cells, rare, lengths[rare], longest);
+        PatternLearner learner = new PatternLearner(cells, anyDigits, rare, lengths[rare], longest);
         Pattern lower = learner.withLettersFrom('a');
         Pattern upper = learner.withLettersFrom('A');
         return lower == null || (upper != null && upper.bits() < lower.bits()) ? upper : lower;
@@ -63,6 +74,8 @@ final class PatternLearner {
             if (Long.bitCount(bits.varying()) > 4 && isHexadecimal(counts[at], ten)) {
                 bits = new Bits(0x0f, '0');
                 hexadecimal |= 1L << shift;
+            } else if (anyDigits && ((bits.varying() | bits.constant()) & 0xf0) == '0') {
+                bits = new Bits(bits.varying() | 0x0f, bits.constant() & 0xf0);
             }
             varying |= bits.varying() << shift;
             constant |= bits.constant() << shift;

@@ -51,6 +51,9 @@ public final class RowMatcher {
     /** The rows of this pass that didn't follow the last of their stripe. */
     private int strays;
 
+    /** Whether the row that was found last is known to be like the new one. */
+    private boolean isLike;
+
     /** The view is of a file alone, with row files. */
     public RowMatcher(TableView previous) {
         IndexedRows rows = requireNonNull(previous.rows());
@@ -95,6 +98,7 @@ public final class RowMatcher {
     }
 
     private boolean match(Chunk chunk, int row, long keyHash, @Nullable Value difference, Matches matches) {
+        isLike = false;
         // Of a key's several rows, the one that the index leads to stands for all.
         long number = isInOrder
                 ? follow(chunk, row, keyHash, difference == null || !repeatsKeys)
@@ -110,7 +114,7 @@ public final class RowMatcher {
         }
         boolean stands = difference == null || !difference.kind().deletes();
         if (difference == null
-                ? search.row().isLike(chunk, row)
+                ? isLike || search.row().isLike(chunk, row)
                 : stands && Arrays.equals(difference.bytes(), chunk.cells(row))) {
             ends[stripe]++;
             return true;
@@ -139,7 +143,9 @@ public final class RowMatcher {
             cursor = new StripeCursor();
             cursors[Stripes.of(keyHash)] = cursor;
         }
-        if (!mayBeNext || !cursor.next(search.row()) || !search.row().hasKey(chunk.text(), start, end)) {
+        boolean hasNext = mayBeNext && cursor.next(search.row());
+        isLike = hasNext && search.row().isLike(chunk, row);
+        if (!isLike && !(hasNext && search.row().hasKey(chunk.text(), start, end))) {
             if (!search.find(keyHash, chunk.text(), start, end)) {
                 return -1;
             }

@@ -58,12 +58,31 @@ class LearnerTest {
     }
 
     @Test
+    void mostlyEmptyColumnsTakeABitEach() {
+        assertThat(bytesOfARow(row -> IntStream.range(0, 64)
+                        .mapToObj(field -> field == 0 ? "k" : (row + field) % 64 == 0 ? "c" + row % 100 : "")
+                        .toList()))
+                .isLessThan(9 + 5);
+    }
+
+    @Test
+    void idsAndTagsThatCountUpDoNotUseUpTheLessons() {
+        Learner learner = new Learner(0);
+        double[] bytes = IntStream.range(100, 160)
+                .mapToDouble(chunk -> bytesOfARow(
+                        learner, 20_000, row -> List.of(chunk + Integer.toString(100_000 + row), "batch-" + chunk)))
+                .toArray();
+
+        assertThat(bytes[59]).isLessThanOrEqualTo(7);
+    }
+
+    @Test
     void keepsUpWithRowsThatChangeTheirShape() {
         Learner learner = new Learner(0);
         for (int kind : new int[] {0, 3, 1, 5, 2, 8, 0}) {
             IntFunction<List<String>> rows =
                     row -> List.of(Integer.toString(100_000 + row), AnyRows.cell(random, kind, ""));
-            double[] bytes = DoubleStream.generate(() -> bytesOfARow(learner, 10_000, rows))
+            double[] bytes = DoubleStream.generate(() -> bytesOfARow(learner, 20_000, rows))
                     .limit(4)
                     .toArray();
 
@@ -79,7 +98,7 @@ class LearnerTest {
             List<String> words = Stream.generate(() -> AnyRows.bytes(random, 120, 250))
                     .limit(400)
                     .toList();
-            Chunk rows = AnyRows.chunk(IntStream.range(0, 2000)
+            Chunk rows = AnyRows.chunk(IntStream.range(0, 2400)
                     .mapToObj(row -> List.of("k" + row, words.get(row % 400)))
                     .toList());
             codecs.add(new ChunkPacker().pack(rows, HASH, learner).codec());
@@ -88,6 +107,6 @@ class LearnerTest {
         Encoder stored = new Encoder();
         Codecs.encode(codecs, stored);
 
-        assertThat(stored.size()).isBetween(500_000, 1_200_000);
+        assertThat(stored.size()).isBetween(500_000, 20 * 66_000);
     }
 }

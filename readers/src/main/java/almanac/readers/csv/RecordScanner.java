@@ -239,8 +239,12 @@ final class RecordScanner {
     }
 
     private static int firstInvalidByte(byte[] text, int end) {
+        int ascii = 0;
+        while (ascii + Words.STRETCH_BYTES <= end && Words.isAsciiStretch(text, ascii)) {
+            ascii += Words.STRETCH_BYTES;
+        }
         CharsetDecoder decoder = UTF_8.newDecoder();
-        ByteBuffer bytes = ByteBuffer.wrap(text, 0, end);
+        ByteBuffer bytes = ByteBuffer.wrap(text, ascii, end - ascii);
         CharBuffer discarded = CharBuffer.allocate(1 << 10);
         CoderResult result;
         do {

@@ -9,6 +9,7 @@ final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long TOPS = 0x8080808080808080L;
+    static final int STRETCH_BYTES = 4 * Long.BYTES;
     static final long QUOTES = repeat((byte) '"');
 
     private Words() {}
@@ -41,6 +42,10 @@ final class Words {
     /** Exact, and a loop that adds these up is compiled to vector instructions. */
     static long zeroBytes(long word) {
         return Long.bitCount(~(((word & ~TOPS) + ~TOPS) | word) & TOPS);
+    }
+
+    static boolean isAsciiStretch(byte[] text, int at) {
+        return ((get(text, at) | get(text, at + 8) | get(text, at + 16) | get(text, at + 24)) & TOPS) == 0;
     }
 
     static int firstMarked(long marks) {
