@@ -54,8 +54,8 @@ final class HeldEdits {
                 Run.layers(walksNotes ? table.base().notes() : table.snapshot().edits());
         List<Reads.HeldEdit> items = new ArrayList<>();
         long nextHash = fromHash;
-        while (true) {
-            int wanted = Math.min(limit - items.size(), KEYS_AT_ONCE + items.size());
+        for (int met = 0; ; ) {
+            int wanted = Math.min(limit - items.size(), KEYS_AT_ONCE + met);
             Page<Key> keys = Scans.page(
                     node, layers, table.hash(), nextHash, wanted, this::advance, MergeCursor::key, Long::toString);
             for (List<Key> left = keys.items(); !left.isEmpty(); ) {
@@ -78,7 +78,10 @@ final class HeldEdits {
                 return new Page<>(items, null);
             }
             nextHash = Long.parseLong(keys.next());
-            if (items.size() >= limit || bytes > PageCost.PAGE_BYTES) {
+            // However few its keys, a round costs some reads.
+            met += Math.max(wanted, KEYS_AT_ONCE);
+            boolean isSpent = keys.items().size() < wanted || met - items.size() > PageCost.MOST_PASSED_OVER;
+            if (items.size() >= limit || bytes > PageCost.PAGE_BYTES || isSpent) {
                 return new Page<>(items, Page.cursor(table.version(), nextHash));
             }
         }

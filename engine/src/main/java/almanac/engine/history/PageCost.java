@@ -10,6 +10,10 @@ import java.util.List;
 /** Sizes a page by its reply, in which every row repeats the columns' names, and charges for it before it is read. */
 public final class PageCost {
     static final int PAGE_BYTES = 8 << 20;
+
+    /** A page ends, even if it is empty, once it has looked up so many keys that it doesn't list. */
+    static final int MOST_PASSED_OVER = 10_000;
+
     static final int ROW_BYTES = 200;
 
     /** A page is held with the slices that it was cut from. */

@@ -61,6 +61,8 @@ final class RowPages {
     private Tally passed = Tally.NONE;
     private Tally toSkip = Tally.NONE;
     private int skippingReads;
+    /** Rows of the row files that a deletion or a later file hides. */
+    private int hidden;
 
     private RowPages(Node node, Layout layout, int limit, Charge charge) {
         this.portions = new Portions(node.layers(), charge);
@@ -108,9 +110,10 @@ final class RowPages {
                 return null;
             }
         }
+        Page<Keyed> rest;
         do {
             skippingReads += isSkipping() ? 1 : 0;
-            Page<Keyed> rest = Scans.page(
+            rest = Scans.page(
                     node,
                     table.layers(),
                     table.hash(),
@@ -128,7 +131,7 @@ final class RowPages {
                 return isSkipping() ? null : new Page<>(rows, null);
             }
             place = Page.numbers(rest.next(), 1)[0];
-        } while (rows.isEmpty() && !isFull());
+        } while (rows.isEmpty() && !isFull() && !rest.items().isEmpty());
         return pageUpTo(rowFiles.size(), place);
     }
 
@@ -194,7 +197,9 @@ final class RowPages {
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {
             int from = row;
-            int wanted = isSkipping() ? SKIPPED_AT_ONCE : limit - rows.size() + 16;
+            int wanted = isSkipping()
+                    ? SKIPPED_AT_ONCE
+                    : Math.max(limit - rows.size() + 16, Math.min(hidden, SKIPPED_AT_ONCE));
             skippingReads += isSkipping() ? 1 : 0;
             List<Key> keys = IntStream.range(from, Math.min(batch.count(), from + wanted))
                     .mapToObj(index -> new Key(batch.hashes()[index], batch.key(index)))
@@ -210,6 +215,7 @@ final class RowPages {
                         batch.at(row).value(),
                         over.rows().entries().get(key),
                         over.rows().differences().containsKey(key));
+                hidden += cells == null ? 1 : 0;
                 if (cells != null && pass(key.hash())) {
                     rows.add(new StoredRow(table.schema(), key.text(), cells));
                     bytes += nameBytes + key.bytes().length + cells.length;
@@ -220,6 +226,9 @@ final class RowPages {
     }
 
     private boolean isFull() {
-        return rows.size() >= limit || bytes > PageCost.PAGE_BYTES || skippingReads > MOST_SKIPPING_READS;
+        return rows.size() >= limit
+                || bytes > PageCost.PAGE_BYTES
+                || skippingReads > MOST_SKIPPING_READS
+                || hidden > PageCost.MOST_PASSED_OVER;
     }
 }

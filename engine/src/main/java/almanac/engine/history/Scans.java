@@ -17,6 +17,12 @@ import java.util.function.Predicate;
 public final class Scans {
     private static final int PAGE_BYTES = 8 << 20;
 
+    /** Reads grow to about this size while they don't fill the page. */
+    private static final int WIDEST_READ_BYTES = 1 << 20;
+
+    /** A page ends after so many, even if it is empty, so that its work doesn't grow with the records that it passes over. */
+    private static final int MOST_READS = 48;
+
     private Scans() {}
 
     /** The records at which {@code advance} stops, from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. */
@@ -31,11 +37,14 @@ public final class Scans {
             LongFunction<String> cursor) {
         long rows = layers.stream().mapToLong(layer -> layer.files().rows()).sum();
         int bits = Math.max(Slice.bitsFor(layers, node.sizes().sliceBytes()), Slice.bitsToSplit(rows, 2L * limit + 64));
+        int leastBits =
+                Slice.bitsFor(layers, Math.min(WIDEST_READ_BYTES, node.sizes().sliceBytes()));
+        Slice slice = new Slice(bits, KeyHash.partition(fromHash, bits));
         List<T> items = new ArrayList<>();
         long bytes = 0;
         long lastHash = fromHash;
-        for (int index = KeyHash.partition(fromHash, bits); index < 1 << bits; index++) {
-            MergeCursor at = node.layers().open(layers, hash, new Slice(bits, index), ObjectStore.Lane.PROMPT);
+        for (int reads = 1; ; reads++) {
+            MergeCursor at = node.layers().open(layers, hash, slice, ObjectStore.Lane.PROMPT);
             while (advance.test(at)) {
                 if (Long.compareUnsigned(at.hash(), fromHash) < 0) {
                     continue;
@@ -48,7 +57,15 @@ public final class Scans {
                 bytes += at.rowBytes();
                 lastHash = at.hash();
             }
+            if (slice.isLast()) {
+                return new Page<>(items, null);
+            }
+            if (reads == MOST_READS) {
+                return new Page<>(items, cursor.apply(slice.lastHash() + 1));
+            }
+            int next = slice.index() + 1;
+            boolean widens = reads > 1 && next % 2 == 0 && slice.bits() > leastBits;
+            slice = widens ? new Slice(slice.bits() - 1, next / 2) : new Slice(slice.bits(), next);
         }
-        return new Page<>(items, null);
     }
 }
