@@ -31,6 +31,9 @@ final class Lane {
     private static final Set<String> PASSING_CODES = Set.of(
             "no_reply", "unavailable", "version_not_reached", "too_many_requests", "request_timeout", "internal");
 
+    private static final Problem SLOW_TENANT = Problem.of(
+            0, "too_many_requests", "The copies have yet to answer this tenant's earlier lookups. Slow down.");
+
     private final EventLoop loop;
     private final Transport transport;
     private final LookupOptions options;
@@ -167,6 +170,8 @@ final class Lane {
                                 transport.token(),
                                 transport.options().tls(),
                                 link != null));
+            } else if (!link.hasRoomFor(lookup)) {
+                lookup.lastProblem = SLOW_TENANT;
             } else if (link.isReady() && !lookup.sentOn.contains(link) && mayAsk(link, lookup)) {
                 if (!link.isOnProbation(route)) {
                     return link;

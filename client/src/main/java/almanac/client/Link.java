@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One pipelined connection to a serving node, from connecting to closed. Only its lane's thread touches it. */
 final class Link extends ChannelInboundHandlerAdapter implements Carrier {
-    private static final int GREETING_COMMANDS = 2;
+    private static final int GREETING_COMMANDS = 3;
     private static final long GREETING_MILLIS = 2000;
 
     private static final long FIRST_RETURN_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -47,7 +47,11 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
     private final Channel channel;
     private final RespReader reader = new RespReader();
     private final Queue<Sent> owed = new ArrayDeque<>();
+    private final PutOff putOff = new PutOff();
     private final boolean replacesOne;
+    /** The number of the lookup that was put off and whose reply is arriving, or 0. */
+    private long arriving;
+
     private State state = State.GREETING;
     private int greetingsOwed = GREETING_COMMANDS;
     private @Nullable ByteBuf unflushed;
@@ -105,11 +109,13 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         return engine;
     }
 
-    /** The node must not wait for a version, or every lookup behind that one would wait too. */
+    /** Another copy may have a version sooner than this one, and a lookup that waits for the disk must hold up no other. */
     private void greet(String token) {
         ByteBuf greeting = channel.alloc().ioBuffer();
         RespCommand.of("AUTH", token).writeTo(greeting);
         RespCommand.of("WAITMS", "0").writeTo(greeting);
+        // A forwarder puts off every lookup, which would hide that it is overdue.
+        RespCommand.of(target.forwarding() ? "PING" : "ANYORDER").writeTo(greeting);
         channel.writeAndFlush(greeting, channel.voidPromise());
     }
 
@@ -120,6 +126,11 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
 
     boolean isReady() {
         return state == State.READY;
+    }
+
+    /** False while the node has put off too much of that tenant's. */
+    boolean hasRoomFor(PendingLookup lookup) {
+        return putOff.hasRoomFor(lookup);
     }
 
     /** A node that has just come back has no compiled code and may still be loading, so its tables return bit by bit. */
@@ -169,14 +180,21 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
      */
     boolean tick(long nowNanos, LookupOptions options) {
         Sent oldest = owed.peek();
-        if (oldest == null) {
+        if (oldest == null && !putOff.isCountedOn()) {
             return false;
         }
-        long ageNanos = nowNanos - oldest.atNanos();
         silentTicks++;
         ticks++;
+        long mostNanos = isNewerThan(WATCHED_NANOS) ? options.patience().toNanos() : options.lateNanos();
+        putOff.stopCountingOn(
+                silentTicks > Lane.TICKS_OF_PATIENCE ? nowNanos : nowNanos - mostNanos,
+                lookup -> lane.stopCountingOn(this, lookup));
+        if (oldest == null) {
+            return true;
+        }
+        long ageNanos = nowNanos - oldest.atNanos();
         // A node that has just come back may be slow without being silent.
-        long waitedTicks = isNewerThan(WATCHED_NANOS) ? ticks - oldest.atTick() : silentTicks;
+        long waitedTicks = Math.min(ticks - oldest.atTick(), isNewerThan(WATCHED_NANOS) ? Long.MAX_VALUE : silentTicks);
         if (state == State.READY && (waitedTicks > Lane.TICKS_OF_PATIENCE || ageNanos > options.lateNanos())) {
             state = State.OVERDUE;
             owed.forEach(sent -> lane.stopCountingOn(this, sent.lookup()));
@@ -194,12 +212,19 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         silentTicks = 0;
         while (state != State.CLOSED) {
             Sent oldest = owed.peek();
-            RespReader.Answer answer = reader.next(oldest == null ? 0 : oldest.lookup().keys);
+            PendingLookup due = arriving > 0 ? putOff.get(arriving) : oldest == null ? null : oldest.lookup();
+            RespReader.Answer answer = reader.next(due == null ? 0 : due.keys);
             if (answer == null) {
-                refuseEndlessReply(oldest);
+                refuseEndlessReply(due);
                 return;
-            } else if (oldest == null) {
+            } else if (answer instanceof RespReader.Next next) {
+                RespCursor.check(arriving == 0 && next.number() > 0);
+                arriving = next.number();
+            } else if (due == null) {
                 greeted(answer);
+            } else if (answer instanceof RespReader.Later) {
+                RespCursor.check(arriving == 0);
+                putOff.add(due, takeOldest().atNanos());
             } else {
                 answered(answer);
             }
@@ -207,7 +232,8 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
     }
 
     private void greeted(RespReader.Answer answer) {
-        if (answer instanceof RespReader.Failed failed) {
+        // If the last is refused, replies stay in order.
+        if (answer instanceof RespReader.Failed failed && greetingsOwed != 1) {
             close(failed.problem());
             return;
         }
@@ -221,11 +247,10 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
 
     private void answered(RespReader.Answer answer) {
         RespCursor.check(!(answer instanceof RespReader.Accepted));
-        PendingLookup lookup = owed.remove().lookup();
+        PendingLookup lookup =
+                arriving > 0 ? putOff.remove(arriving) : takeOldest().lookup();
+        arriving = 0;
         lookup.sentOn.remove(this);
-        if (owed.isEmpty()) {
-            state = State.READY;
-        }
         if (answer instanceof RespReader.Found found) {
             lane.found(this, lookup, found.rows());
         } else if (answer instanceof RespReader.Failed failed) {
@@ -233,12 +258,19 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         }
     }
 
-    private void refuseEndlessReply(@Nullable Sent oldest) {
+    private Sent takeOldest() {
+        if (owed.size() == 1) {
+            state = State.READY;
+        }
+        return owed.remove();
+    }
+
+    private void refuseEndlessReply(@Nullable PendingLookup due) {
         if (reader.buffered() > RespReader.MAX_REPLY_BYTES) {
-            if (oldest != null) {
+            if (due != null) {
                 lane.failed(
                         this,
-                        oldest.lookup(),
+                        due,
                         Problem.of(
                                 0,
                                 "too_large",
@@ -275,8 +307,13 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         closedAtNanos = System.nanoTime();
         channel.close();
         for (Sent sent = owed.poll(); sent != null; sent = owed.poll()) {
-            sent.lookup().sentOn.remove(this);
-            lane.stopCountingOn(this, sent.lookup());
+            giveBack(sent.lookup());
         }
+        putOff.removeAll(this::giveBack);
+    }
+
+    private void giveBack(PendingLookup lookup) {
+        lookup.sentOn.remove(this);
+        lane.stopCountingOn(this, lookup);
     }
 }

@@ -15,6 +15,12 @@ final class RespReader {
 
     record Accepted() implements Answer {}
 
+    /** Stands in the place of a reply that will come out of order. These are numbered from 1. */
+    record Later() implements Answer {}
+
+    /** The next reply is the one for which that {@link Later} stood. */
+    record Next(long number) implements Answer {}
+
     record Failed(Problem problem) implements Answer {}
 
     static final int MAX_REPLY_BYTES = 256 << 20;
@@ -85,6 +91,11 @@ final class RespReader {
         try {
             if (partial == null) {
                 RespCursor cursor = new RespCursor(buffer, start, end);
+                if (cursor.peek() == ':') {
+                    Next next = new Next(cursor.number(':'));
+                    start = cursor.position();
+                    return next;
+                }
                 if (cursor.peek() != '*') {
                     return status(cursor);
                 }
@@ -102,7 +113,7 @@ final class RespReader {
         String line = cursor.line();
         start = cursor.position();
         if (type == '+') {
-            return new Accepted();
+            return line.equals("LATER") ? new Later() : new Accepted();
         }
         int space = line.indexOf(' ');
         String code = space < 0 ? line : line.substring(0, space);

@@ -25,6 +25,9 @@ final class FakeCopy implements AutoCloseable {
     /** Whole lines, without their dash. */
     final Map<String, String> errorsByTable = new ConcurrentHashMap<>();
 
+    /** What a table's lookups wait for. */
+    final Map<String, CompletableFuture<Void>> waitsByTable = new ConcurrentHashMap<>();
+
     volatile long version = 1;
     volatile long lostVersion = -1;
     volatile boolean stale;
@@ -78,6 +81,8 @@ final class FakeCopy implements AutoCloseable {
         try (connection) {
             connection.setTcpNoDelay(true);
             InputStream in = new BufferedInputStream(connection.getInputStream());
+            boolean anyOrder = false;
+            long putOff = 0;
             while (!dead) {
                 List<String> words = new ArrayList<>();
                 for (int left = length(in); left > 0; left--) {
@@ -88,10 +93,28 @@ final class FakeCopy implements AutoCloseable {
                     lookups.add(words);
                 }
                 awake.join();
-                connection.getOutputStream().write(answer(words).getBytes(StandardCharsets.UTF_8));
+                anyOrder |= words.get(0).equals("ANYORDER");
+                CompletableFuture<Void> wait = words.get(0).equals("LOOKUP") ? waitsByTable.get(words.get(1)) : null;
+                if (wait == null) {
+                    send(connection, answer(words));
+                } else if (anyOrder) {
+                    send(connection, "+LATER\r\n");
+                    long number = ++putOff;
+                    wait.thenRun(() -> threads.submit(() -> send(connection, ":" + number + "\r\n" + answer(words))));
+                } else {
+                    wait.join();
+                    send(connection, answer(words));
+                }
             }
             return null;
         }
+    }
+
+    private static Void send(Socket connection, String reply) throws IOException {
+        synchronized (connection) {
+            connection.getOutputStream().write(reply.getBytes(StandardCharsets.UTF_8));
+        }
+        return null;
     }
 
     private static int length(InputStream in) throws IOException {
@@ -107,7 +130,8 @@ final class FakeCopy implements AutoCloseable {
     private String answer(List<String> words) {
         if (words.equals(List.of("AUTH", "secret"))) {
             return "+OK\r\n";
-        } else if (words.equals(List.of("WAITMS", "0"))) {
+        } else if (words.equals(List.of("WAITMS", "0"))
+                || List.of("ANYORDER", "PING").contains(words.get(0))) {
             return "+OK\r\n";
         } else if (!words.get(0).equals("LOOKUP")) {
             return "-UNAUTHORIZED no\r\n";

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -138,7 +137,6 @@ class LoneRequestsTest {
     }
 
     @Test
-    @KnownBug("resp3-1")
     void idleConnectionsLeaveRoomForOtherTenants(@TempDir Path folder) throws Exception {
         otherTenantIsAnsweredBesideALargeUnreadReply(folder, 600, _ -> {});
     }

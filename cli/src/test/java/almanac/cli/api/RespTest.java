@@ -129,6 +129,19 @@ class RespTest extends ApiContract {
     }
 
     @Test
+    void inAnyOrderACommandThatWaitsHoldsUpNoOther() throws IOException {
+        try (Wire wire = connect("serve-1")) {
+            wire.send("AUTH %s\r\nANYORDER\r\nLOOKUP %s 2 a\r\nPING\r\nMULTI\r\n".formatted(http.token(), prices));
+            assertThat(List.of(wire.line(), wire.line(), wire.line(), wire.line()))
+                    .containsExactly("+OK", "+OK", "+LATER", "+PONG");
+            assertThat(wire.line()).startsWith("-INVALID_REQUEST ");
+            wire.endOutput();
+            http.patch(table + "/rows/a", "{'price':'late'}").ok();
+            assertThat(wire.rest()).startsWith(":1\r\n*4\r\n:2\r\n").endsWith("late\r\n");
+        }
+    }
+
+    @Test
     void clientThatClosesItsSideStillGetsItsReplies() throws IOException {
         try (Wire wire = connect("serve-1")) {
             wire.send("AUTH %s\r\nWAITMS 20\r\nLOOKUP %s 9 a\r\nPING\r\nPI".formatted(http.token(), prices));

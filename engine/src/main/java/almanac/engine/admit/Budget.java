@@ -81,6 +81,11 @@ public final class Budget {
         return bytes - free.get();
     }
 
+    /** What heavy work leaves free, for light work. */
+    public long reservedBytes() {
+        return bytes / RESERVED_PART;
+    }
+
     /** A charge of nothing yet. Whatever isn't one tenant's goes under a name that no tenant can have. */
     public Charge open(String tenant) {
         return openBeside(tenant, 0);

@@ -87,7 +87,9 @@ final class ReadCommands {
         for (Part part : reads.parts) {
             TableName table = part.table.name;
             if (table != null && (!part.isSettled() || open.has(table))) {
-                isLarge |= !part.isSettled() && engine.lookups().isHere(table, part.minVersion);
+                isLarge |= !part.isSettled()
+                        && !read.asker().takesAnyOrder()
+                        && engine.lookups().isHere(table, part.minVersion);
                 CompletableFuture<?> first =
                         part.isSettled() ? CompletableFuture.completedFuture(part) : ask(part, waitEndNanos, allowance);
                 // Rows that are asked for again take the place of the first, and don't add to the reply's size.

@@ -9,6 +9,8 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +27,12 @@ final class Replies {
         private @Nullable ByteBuf written;
         private @Nullable BooleanSupplier steps;
         private Session.@Nullable Later later;
-
-        /** Each step writes a slice, and says whether more follows. */
-        void fill(BooleanSupplier writing) {
-            steps = writing;
-        }
     }
 
     private final Deque<Slot> queue = new ArrayDeque<>();
+    /** Those that join the queue only once they are ready. */
+    private final Set<Slot> aside = new HashSet<>(0);
+
     private final Channel channel;
     private final RespWriter out;
     private final Outbox outbox;
@@ -65,7 +65,7 @@ final class Replies {
     }
 
     boolean isEmpty() {
-        return queue.isEmpty();
+        return queue.isEmpty() && aside.isEmpty();
     }
 
     /** Whether further commands may run. */
@@ -110,13 +110,21 @@ final class Replies {
         }
     }
 
-    Slot reserve(Session.Later later) {
+    Slot reserve(Session.Later later, boolean inOrder) {
         Slot slot = new Slot();
         slot.later = later;
-        queue.add(slot);
+        (inOrder ? queue : aside).add(slot);
         awaitedKeys += later.keys();
         holdingUp += later.holdsUpOthers() ? 1 : 0;
         return slot;
+    }
+
+    /** Each step writes a slice, and says whether more follows. */
+    void fill(Slot slot, BooleanSupplier steps) {
+        slot.steps = steps;
+        if (aside.remove(slot)) {
+            queue.add(slot);
+        }
     }
 
     /** Sends those that are ready, up to about a slice of new writing. */
@@ -154,6 +162,8 @@ final class Replies {
     }
 
     void discard() {
+        queue.addAll(aside);
+        aside.clear();
         stagedFrom = stagedTo;
         for (Slot slot = queue.poll(); slot != null; slot = queue.poll()) {
             if (slot.written != null) {

@@ -23,6 +23,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private boolean awaitsTurn;
     private boolean suspect;
+    private long lastOutOfOrder;
 
     RespConnection(Session session, Turn turn, Channel channel) {
         this.replies = new Replies(channel, turn.out, turn.outbox);
@@ -232,6 +235,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         return !ending;
     }
 
+    /** Another thread may get a late answer. */
+    String payer() {
+        return session.payer();
+    }
+
+    boolean takesAnyOrder() {
+        return session.takesAnyOrder();
+    }
+
     boolean isBulky() {
         return bulky;
     }
@@ -336,7 +348,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (later == null) {
             emitIfLarge();
         } else {
-            emit();
             await(later);
         }
     }
@@ -348,7 +359,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void await(Session.Later later) {
-        Replies.Slot slot = replies.reserve(later);
+        long number = session.takesAnyOrder() && !later.holdsUpOthers() ? ++lastOutOfOrder : 0;
+        if (number > 0) {
+            out.status("LATER");
+        }
+        emit();
+        Replies.Slot slot = replies.reserve(later, /* inOrder= */ number == 0);
         later.reply()
                 .exceptionally(failure -> () -> {
                     session.refuse(Failures.problemOf(failure));
@@ -356,13 +372,23 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 })
                 .thenAcceptAsync(
                         steps -> {
-                            slot.fill(steps);
+                            replies.fill(slot, number == 0 ? steps : announced(number, steps));
                             resumeSoon();
                         },
                         channel.eventLoop());
         if (!channel.isActive()) {
             replies.discard();
         }
+    }
+
+    private BooleanSupplier announced(long number, BooleanSupplier steps) {
+        AtomicBoolean begun = new AtomicBoolean();
+        return () -> {
+            if (!begun.getAndSet(true)) {
+                out.head(':', number);
+            }
+            return steps.getAsBoolean();
+        };
     }
 
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */

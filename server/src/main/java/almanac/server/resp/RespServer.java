@@ -86,7 +86,7 @@ public final class RespServer {
         RespConnection connection =
                 new RespConnection(new Session(engine, turn.out, metrics), turn, vertxHandler.channel());
         // A command is answered within seconds, so a connection that is in use is never the oldest.
-        idle.watch(vertxHandler.channel(), () -> true, connection::keepsInput);
+        idle.watch(vertxHandler.channel(), () -> true, connection::keepsInput, connection::payer);
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }

@@ -65,6 +65,7 @@ final class Session {
 
     private long waitMillis = Lookups.MAX_WAIT_MILLIS;
     private boolean resp3;
+    private boolean anyOrder;
     private boolean quit;
 
     Session(Engine engine, RespWriter out, RespMetrics metrics) {
@@ -99,6 +100,11 @@ final class Session {
 
     boolean isResp3() {
         return resp3;
+    }
+
+    /** Whether a read that must wait answers {@code LATER}, and sends its reply behind its number once that is ready. */
+    boolean takesAnyOrder() {
+        return anyOrder;
     }
 
     long waitMillis() {
@@ -191,6 +197,11 @@ final class Session {
                 waitMillis = Math.min(command.number(1), Lookups.MAX_WAIT_MILLIS);
                 out.status("OK");
             }
+            case "ANYORDER" -> {
+                expect(command.count() == 1, "ANYORDER");
+                anyOrder = true;
+                out.status("OK");
+            }
             case "CLIENT" -> {
                 boolean names = command.count() > 2 && (command.is(1, "SETINFO") || command.is(1, "SETNAME"));
                 expect(names, "CLIENT SETINFO or CLIENT SETNAME");
@@ -202,6 +213,10 @@ final class Session {
             }
             case "MULTI" -> {
                 requireToken();
+                if (anyOrder) {
+                    throw ErrorCode.INVALID_REQUEST.because(
+                            "MULTI needs replies in order. Use a connection without ANYORDER.");
+                }
                 open = new Transaction();
                 out.status("OK");
             }
