@@ -2,6 +2,7 @@ package almanac.engine.catalog;
 
 import almanac.engine.core.Cbor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one type: those whose keys start with a prefix.
@@ -21,6 +22,16 @@ public record Family<T>(
     /** For values that take far more memory than their bytes. */
     public Family<T> decodedForEachRead() {
         return new Family<>(prefix, type, encoder, decoder, false);
+    }
+
+    /** For what must go on past a record that it can't read. */
+    @Nullable
+    T decodeOrNull(byte[] bytes) {
+        try {
+            return decoder.apply(bytes);
+        } catch (RuntimeException unreadable) {
+            return null;
+        }
     }
 
     public String key(String name) {

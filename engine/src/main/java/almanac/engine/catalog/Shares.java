@@ -142,12 +142,6 @@ public final class Shares {
 
     /** A record that can't be read counts as absent, since a failure here would stop every member at the same entry. */
     private static <T> @Nullable T decode(Family<T> family, @Nullable Change record) {
-        try {
-            return record == null || record.value() == null
-                    ? null
-                    : family.decoder().apply(record.value());
-        } catch (RuntimeException unreadable) {
-            return null;
-        }
+        return record == null || record.value() == null ? null : family.decodeOrNull(record.value());
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies where they should be: off draining and lost nodes, spread over zones, more of them for hot tables, and level in bytes. A
@@ -31,10 +32,25 @@ public final class Balancer {
     private static final int AT_ONCE = 32;
     private static final long ASK_MILLIS = 1000;
 
+    /** Planning goes over every table. Their sizes drift slowly, so for those alone it is done only once in so many rounds. */
+    private static final int MOST_SKIPPED_ROUNDS = 11;
+
+    /**
+     * What a plan depends on, but for the tables' sizes.
+     *
+     * @param records in the map, which has one more for each mark on a node
+     */
+    private record Grounds(
+            long placements, int records, List<String> usable, List<String> live, Map<String, Long> traffic) {}
+
     private final Node node;
     private final Cleaner cleaner;
     private final Map<String, Long> downSinceMillis = new HashMap<>();
     private final Map<String, Long> peaks = new HashMap<>();
+    /** Those of the last plan, if it was empty. */
+    private @Nullable Grounds settledOn;
+
+    private int skippedRounds;
 
     public Balancer(Node node, Cleaner cleaner) {
         this.node = node;
@@ -70,6 +86,18 @@ public final class Balancer {
 
     private void round(List<String> usable) {
         Map<String, Long> traffic = traffic(usable);
+        Grounds grounds = new Grounds(
+                node.catalog().placements().changes(),
+                node.catalog().size(),
+                usable,
+                node.members().with(Role.SERVE).stream()
+                        .filter(node.members()::isLive)
+                        .toList(),
+                traffic);
+        if (grounds.equals(settledOn) && skippedRounds++ < MOST_SKIPPED_ROUNDS) {
+            return;
+        }
+        skippedRounds = 0;
         ToLongFunction<String> bytes = cleaner.tableBytes();
         Map<String, Versioned<Placement>> records = new HashMap<>();
         Map<String, List<String>> plan = node.compute(() -> {
@@ -88,6 +116,7 @@ public final class Balancer {
                     node.members()::zoneOf,
                     TABLES_PER_ROUND);
         });
+        settledOn = plan.isEmpty() ? grounds : null;
         List<Map.Entry<String, List<String>>> moves = List.copyOf(plan.entrySet());
         Tasks.forEach(
                 node.scheduler(),

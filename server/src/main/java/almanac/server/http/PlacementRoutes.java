@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,16 @@ import org.jspecify.annotations.Nullable;
 /** Tells clients which serving nodes hold which tables. */
 final class PlacementRoutes {
     private static final long BARRIER_MILLIS = 500;
+
+    private record Logged(
+            long revision, int count, @Nullable List<String> written) {
+        static Logged of(Catalog catalog, long since) {
+            return new Logged(
+                    catalog.revision(),
+                    catalog.placements().count(),
+                    catalog.placements().writtenAfter(since));
+        }
+    }
 
     private final Roster roster;
     private final Engine engine;
@@ -56,17 +67,20 @@ final class PlacementRoutes {
         return exchange.capacity
                 .run(() -> Tasks.attempt("barrier", catalog::sync))
                 .completeOnTimeout(false, BARRIER_MILLIS, TimeUnit.MILLISECONDS)
-                .thenApplyAsync(
-                        _ -> {
-                            if (!catalog.hasSynced()) {
-                                throw NodeRoutes.notCaughtUp();
-                            }
-                            return Reply.json(
-                                    since == null
-                                            ? fields("nodes", nodes(), "tables", holders(catalog, grant, table))
-                                            : changes(catalog, grant, since));
-                        },
-                        exchange.capacity.workers());
+                .thenCompose(_ -> {
+                    if (!catalog.hasSynced()) {
+                        throw NodeRoutes.notCaughtUp();
+                    }
+                    Executor workers = exchange.capacity.workers();
+                    return since == null
+                            ? CompletableFuture.supplyAsync(
+                                    () -> Reply.json(
+                                            fields("nodes", nodes(), "tables", holders(catalog, grant, table))),
+                                    workers)
+                            : engine.run(() -> Logged.of(catalog, since))
+                                    .thenApplyAsync(
+                                            logged -> Reply.json(changes(catalog, grant, since, logged)), workers);
+                });
     }
 
     private List<Map<String, Object>> nodes() {
@@ -84,17 +98,19 @@ final class PlacementRoutes {
     }
 
     /** It lists tables that are still being made too, since their placement won't change when they come to exist. */
-    private Map<String, Object> changes(Catalog catalog, Grant grant, long since) {
-        long revision = catalog.revision();
+    private Map<String, Object> changes(Catalog catalog, Grant grant, long since, Logged logged) {
+        boolean readsAll = grant.tenant() == null;
+        List<String> written = logged.written();
+        Stream<Versioned<Placement>> candidates = readsAll && written != null
+                ? written.stream().map(name -> catalog.read(Placement.FAMILY, name))
+                : readable(catalog, grant);
         Map<String, List<String>> changed = new LinkedHashMap<>();
-        int[] count = {0};
-        readable(catalog, grant).forEach(placement -> {
-            count[0]++;
-            if (placement.generation() > since) {
-                changed.put(placement.name(), placement.get().holders());
-            }
-        });
-        return fields("nodes", nodes(), "tables", changed, "revision", revision, "table_count", count[0]);
+        candidates
+                .filter(placement -> placement.value() != null && placement.generation() > since)
+                .forEach(placement ->
+                        changed.put(placement.name(), placement.get().holders()));
+        long count = readsAll ? logged.count() : readable(catalog, grant).count();
+        return fields("nodes", nodes(), "tables", changed, "revision", logged.revision(), "table_count", count);
     }
 
     private static Stream<Versioned<Placement>> readable(Catalog catalog, Grant grant) {

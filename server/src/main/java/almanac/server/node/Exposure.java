@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Placements;
 import almanac.engine.cluster.Call;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -32,17 +33,45 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
         }
     }
 
-    /** It goes over every table's placement, so it is heavy work. */
+    /** Counts the tables of one placement together, apart from those that are loading. Tasks only. */
     static Exposure of(Node node, Map<String, Set<String>> loading) {
+        List<Placements.Group> groups = node.catalog().placements().groups();
+        Map<String, Placement> apart = new HashMap<>();
+        loading.values().stream()
+                .flatMap(Set::stream)
+                .map(TableName::parse)
+                .filter(node::hasTable)
+                .forEach(table -> apart.put(table.toString(), node.placement(table)));
+        return node.compute(() -> of(groups, apart, loading, node.members()::zoneOf));
+    }
+
+    static Exposure of(
+            List<Placements.Group> groups,
+            Map<String, Placement> apart,
+            Map<String, Set<String>> loading,
+            UnaryOperator<String> zoneOf) {
         Exposure exposure = new Exposure(new HashSet<>(), new HashMap<>());
-        node.catalog().stream(Placement.FAMILY, "", "")
-                .filter(placement -> node.hasTable(TableName.parse(placement.name())))
-                .forEach(placement ->
-                        exposure.count(placement.name(), placement.get().holders(), loading, node.members()::zoneOf));
+        Map<List<String>, Long> loaded = new HashMap<>();
+        groups.forEach(group -> loaded.merge(group.placement().holders(), (long) group.tables(), Long::sum));
+        apart.forEach((table, placement) -> {
+            loaded.merge(placement.holders(), -1L, Long::sum);
+            exposure.count(table, placement.holders(), loading, zoneOf);
+        });
+        loaded.values().removeIf(tables -> tables <= 0);
+        loaded.forEach((holders, tables) -> exposure.count("", tables, holders, loading, zoneOf));
         return exposure;
     }
 
     void count(String table, List<String> holders, Map<String, Set<String>> loading, UnaryOperator<String> zoneOf) {
+        count(table, 1, holders, loading, zoneOf);
+    }
+
+    private void count(
+            String table,
+            long times,
+            List<String> holders,
+            Map<String, Set<String>> loading,
+            UnaryOperator<String> zoneOf) {
         List<String> answering = holders.stream()
                 .filter(holder -> hasCopy(loading.get(holder), table))
                 .toList();
@@ -52,7 +81,7 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
         }
         List<String> zones = last.stream().map(zoneOf).distinct().toList();
         if (zones.size() == 1) {
-            tablesOnlyIn.merge(zones.getFirst(), 1L, Long::sum);
+            tablesOnlyIn.merge(zones.getFirst(), times, Long::sum);
         }
     }
 

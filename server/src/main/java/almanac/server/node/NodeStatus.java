@@ -94,11 +94,7 @@ final class NodeStatus {
         this.store = store;
         engine.node().calls().answer(Ask.class, _ -> report());
         if (engine.node().catalog().isWhole()) {
-            engine.node()
-                    .calls()
-                    .answer(
-                            Exposure.Ask.class,
-                            ask -> engine.node().compute(() -> Exposure.of(engine.node(), ask.loading())));
+            engine.node().calls().answer(Exposure.Ask.class, ask -> Exposure.of(engine.node(), ask.loading()));
         }
     }
 

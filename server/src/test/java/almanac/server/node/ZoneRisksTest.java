@@ -2,6 +2,8 @@ package almanac.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Placements;
 import almanac.engine.catalog.StoreLists;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
@@ -33,6 +35,17 @@ class ZoneRisksTest {
     void eachOfThreeZonesIsSafeToLoseAndOfTwoOnlyTheSmaller() {
         assertThat(unsafe(SETTLED, "a1", "a2", "b1", "b2", "c1")).isEmpty();
         assertThat(unsafe(SETTLED, "a1", "a2", "b1")).containsExactly("a");
+    }
+
+    @Test
+    void tablesOfOnePlacementCountTogetherButForThoseThatAreLoading() {
+        Placement spread = Placement.DEFAULT.heldBy(List.of("a1", "b1"));
+        List<Placements.Group> groups =
+                List.of(new Placements.Group(spread, 10), new Placements.Group(spread.heldBy(List.of("b1", "b2")), 7));
+        Map<String, Set<String>> loading = Map.of("a1", Set.of(), "b1", Set.of("acme/new"), "b2", Set.of());
+
+        assertThat(Exposure.of(groups, Map.of("acme/new", spread), loading, ZoneRisksTest::zoneOf))
+                .isEqualTo(new Exposure(Set.of("a1"), Map.of("a", 1L, "b", 7L)));
     }
 
     @Test
