@@ -415,6 +415,7 @@ class DamagedTablesTest {
         return scene.call(engine -> {
             Node node = engine.node();
             node.catalog().awaitUntil(() -> node.catalog().get(Upload.FAMILY, Ids.text(id)) != null, 1000);
+            node.catalog().sync();
             Versioned<Upload> record = node.catalog().read(Upload.FAMILY, Ids.text(id));
             Table table = node.table(TABLE);
             return new Operation.CommitUpload(
