@@ -35,7 +35,10 @@ class AgedListingsTest {
             }
 
             assertThat(inSeveralPages(cursor -> scene.call(engine -> Readers.charged(
-                            engine, charge -> engine.reads().rows(TABLE, cursor, 10, charge).rows()))))
+                            engine,
+                            charge -> engine.reads()
+                                    .rows(TABLE, cursor, 10, charge)
+                                    .rows()))))
                     .containsExactly(Map.of("id", "last", "a", "1"));
         });
     }
