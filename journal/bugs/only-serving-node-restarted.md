@@ -1,7 +1,7 @@
 # `cluster restart --changed` restarts the only serving node without `--force`
 
 Names: try28-4
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,11 +13,11 @@ With one serving node and a new setting, about 20 lookups failed, and the comman
 
 ## Cause
 
-`Rollout.requireNoOnlyCopyOn` passes over a node that is never safe to stop.
+`Rollout.requireNoOnlyCopyOn` passed over a node that is never safe to stop.
 
 ## Fix
 
-None. Without that exception the command could not finish an interrupted change of such a cluster's stores, which the docs promise too. It would have to tell that from a new setting, which was not built.
+A change of the stores [no longer restarts nodes](../members.md), so the exception is gone. The cluster refuses the restart before any node stops.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`ServingChangesTest.newSettingDoesNotRestartTheOnlyServingNode` is expected to fail.
+`ServingChangesTest.newSettingDoesNotRestartTheOnlyServingNode` failed before the fix.

@@ -27,7 +27,7 @@ export async function clusterPage(left) {
 }
 
 /** @param {ClusterStatus} status */
-function sections({ nodes, uploads, repair_backlog: backlog }) {
+function sections({ verdict, reasons, nodes, uploads, repair_backlog: backlog }) {
   const ready = nodes.filter((node) => node.ready).length;
   const lagMillis = Math.max(0, ...nodes.map((node) => node.serve?.lag_ms ?? 0));
   const tableLink = (/** @type {string} */ name) => element("a", { href: link(...name.split("/")) }, name);
@@ -43,11 +43,13 @@ function sections({ nodes, uploads, repair_backlog: backlog }) {
     element(
       "div",
       "tiles",
+      tile(verdict, "verdict", { ok: "good", degraded: "warn", down: "bad" }[verdict]),
       tile(`${ready} of ${nodes.length}`, "nodes ready", ready < nodes.length ? "bad" : "good"),
       tile(duration(lagMillis), "worst lag", lagMillis >= STALE_MILLIS ? "bad" : ""),
       tile(number(uploads.length), "uploads running"),
       tile(number(backlog), "objects to repair", backlog > 0 ? "warn" : ""),
     ),
+    reasons.length > 0 && element("ul", {}, ...reasons.map((reason) => element("li", {}, reason))),
     plainTable(["Node", "State", "Roles", "Work", "Free disk", "Safe to stop", "Address"], nodes.map(nodeLine)),
     uploading.length > 0 && element("h2", {}, "Uploads"),
     uploading.length > 0 && plainTable(["Table", "State", "Builder", "Base"], uploading),

@@ -160,6 +160,8 @@ interface NodeStatus {
 }
 
 interface ClusterStatus {
+  verdict: "ok" | "degraded" | "down";
+  reasons: string[];
   nodes: NodeStatus[];
   uploads: { upload: string; table: string; state: string; builder: string; base: number }[];
   repair_backlog: number;

@@ -4,6 +4,7 @@ import almanac.cli.demo.DemoCommand;
 import almanac.cli.operate.AccessCommands;
 import almanac.cli.operate.BackupCommand;
 import almanac.cli.operate.ClusterCommands;
+import almanac.cli.operate.JoinCommand;
 import almanac.cli.operate.LocalCommands;
 import almanac.cli.operate.NodeCommand;
 import almanac.cli.operate.RecoverCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DemoCommand.class,
             LocalCommands.Up.class,
             LocalCommands.Down.class,
+            JoinCommand.class,
             UploadCommand.class,
             GetCommand.class,
             EditCommands.Put.class,

@@ -385,6 +385,7 @@ class BackupTest {
         PeerNetwork network = new PeerNetwork(cluster.secret());
         try (OperatorMap map = new OperatorMap(cluster, network);
                 ClosableObjectStore store = ObjectStores.open(cluster, network)) {
+            map.followMembers(store::learn);
             List<ObjectStore.Listed> old = bases(store);
             map.set(Hold.FAMILY, "test", new Hold(0));
             table.replace(file("current"));

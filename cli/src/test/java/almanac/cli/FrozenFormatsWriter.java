@@ -328,7 +328,9 @@ class FrozenFormatsWriter {
     }
 
     private void awaitObjects(String... prefixes) throws Exception {
-        try (ClosableObjectStore store = ObjectStores.open(config, new PeerNetwork(config.secret()))) {
+        try (ClosableObjectStore store = ObjectStores.open(config, new PeerNetwork(config.secret()));
+                OperatorMap map = new OperatorMap(config, new PeerNetwork(config.secret()))) {
+            map.followMembers(store::learn);
             for (String prefix : prefixes) {
                 Installation.await("the store has a " + prefix, () -> {
                     List<ObjectStore.Listed> found = Patiently.await(() -> store.list(prefix, "", 1));

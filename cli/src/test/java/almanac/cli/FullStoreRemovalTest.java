@@ -6,8 +6,9 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
 import almanac.client.Csv;
-import almanac.engine.catalog.StoreLists;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
+import almanac.engine.port.StoreEpoch;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
@@ -58,9 +59,12 @@ class FullStoreRemovalTest {
         startWithLittleRoom(config, full);
         try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
             // As `cluster add` leaves it until the new node has copied its share.
-            StoreLists.Use now = map.read().of(StoreLists.FAMILY).get("").uses().getFirst();
-            StoreLists.Use before = new StoreLists.Use(now.nodes().subList(0, 3), List.of());
-            map.set(StoreLists.FAMILY, "", new StoreLists(List.of(before, now)));
+            Membership now = map.read().of(Membership.FAMILY).get("");
+            List<String> list = now.stores().list();
+            map.set(
+                    Membership.FAMILY,
+                    "",
+                    now.withStores(StoreEpoch.first(now.epoch() + 1, list, List.of(list.subList(0, 3)))));
         }
 
         almanac.ok("cluster remove --dir data --force " + full);

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
+import almanac.client.Almanac;
+import almanac.client.JsonTree;
+import almanac.engine.core.Role;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LostNodesTest {
     @Test
@@ -55,28 +59,48 @@ class LostNodesTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void storeNodeIsNotRemovedIfTheRestartsWouldFindOneCopy(boolean hasDrainedNode, @TempDir Path home)
-            throws Exception {
+    @Test
+    void lostNodeIsReplacedWithNobodyOnCallAndReturnsAsANewMember(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + FreePorts.find()
-                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=store,serve 127.0.0.1=store 127.0.0.1=store"
-                + (hasDrainedNode ? ",serve" : ""));
+        almanac.ok("cluster init --dir data --set replace_after_seconds=10 --port " + FreePorts.find()
+                + " 127.0.0.1=commit,build,serve" + " 127.0.0.1=pointer,store".repeat(4));
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
-        PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
-        try {
+        ClusterConfig config = cluster.config();
+        config.with(Role.POINTER).forEach(node -> PointerService.format(config, node));
+        try (Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())) {
             ServingNodes.startWithATable(almanac, cluster);
-            if (hasDrainedNode) {
-                almanac.ok("cluster drain --dir data node-3");
-            }
+            assertThat(admin.status().at("/nodes/4/pointer/role").asString()).isEqualTo("spare");
 
-            assertThat(almanac.run("cluster remove --dir data node-2").err()).contains("acme/t has only one copy");
-            assertThat(LocalCluster.open(cluster.config().folder()).config().nodes())
-                    .hasSize(4);
+            cluster.kill("node-2");
+            assertThat(admin.status().path("reasons").valueStream().map(JsonTree::asString))
+                    .contains("node-2 is down.");
+            awaitOk(admin, "replaced");
+            assertThat(almanac.ok("status --dir data").out()).startsWith("verdict  ");
+
+            // Neither the cold start nor the stores wait for it.
+            cluster.killAll();
+            for (NodeConfig node : config.without("node-2").nodes()) {
+                cluster.launch(node.id());
+            }
+            cluster.start("node-1");
+            awaitOk(admin, "replaced");
+            admin.table("acme/t").put("b", Map.of("v", "two"));
+
+            cluster.start("node-2");
+            awaitOk(admin, "staying");
+            assertThat(admin.status().at("/nodes/1/pointer/role").asString()).isEqualTo("spare");
+            assertThat(almanac.ok("export acme/t --dir data").out().lines()).containsOnly("k,v", "a,one", "b,two");
         } finally {
             cluster.killAll();
         }
+    }
+
+    private static void awaitOk(Almanac admin, String ofLostNode) throws Exception {
+        Installation.await("all is well, and the node is " + ofLostNode, () -> {
+            JsonTree status = admin.status();
+            return status.path("verdict").asString().equals("ok")
+                    && status.at("/nodes/1/membership").asString().equals(ofLostNode);
+        });
     }
 
     @Test

@@ -2,14 +2,12 @@ package almanac.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Membership;
+import almanac.cli.cluster.MemberChanges;
+import almanac.cli.terminal.Exit;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
@@ -17,19 +15,17 @@ import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ServingChangesTest {
     private Installation almanac;
@@ -50,26 +46,40 @@ class ServingChangesTest {
         LocalCluster.open(cluster.config().folder()).killAll();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void newSettingRestartsNoNodeWhileATableHasOneCopy(boolean isByADrain) throws Exception {
-        if (isByADrain) {
-            almanac.ok("cluster drain --dir data serve-2");
-        } else {
-            map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
-        }
+    @Test
+    void tableWithOneCopyGetsASecondAndHoldsUpNoRestart() throws Exception {
+        map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
         Installation.await("one copy is left", () -> holders().size() == 1);
+        List<List<String>> othersAtEachStop = new ArrayList<>();
+        Consumer<String> log = line -> {
+            if (line.startsWith("Stopping serve")) {
+                othersAtEachStop.add(
+                        holders().stream().filter(id -> !line.endsWith(id)).toList());
+            }
+        };
+
+        try (MemberChanges changes = new MemberChanges(cluster, log, false)) {
+            assertThat(changes.restart(false)).hasSize(3);
+        }
+
+        assertThat(othersAtEachStop).hasSize(2).noneMatch(List::isEmpty);
+        Installation.await("one copy is left again", () -> holders().size() == 1);
+    }
+
+    @Test
+    void newSettingRestartsNoNodeWhileNoOtherCanTakeAnOnlyCopy() throws Exception {
+        almanac.ok("cluster drain --dir data serve-2");
         changeASetting();
         ProcessHandle first = cluster.process("node-1").orElseThrow();
 
         assertThat(almanac.run("cluster restart --changed --dir data").err()).contains("acme/t has only one copy");
         assertThat(cluster.process("node-1")).contains(first);
+
         almanac.ok("cluster restart --changed --force --dir data");
         assertThat(first.isAlive()).isFalse();
     }
 
     @Test
-    @KnownBug("try28-4")
     void newSettingDoesNotRestartTheOnlyServingNode() throws Exception {
         almanac.ok("cluster remove --dir data serve-2");
         ProcessHandle only = cluster.process("serve-1").orElseThrow();
@@ -91,21 +101,30 @@ class ServingChangesTest {
     }
 
     @Test
-    void changeIsRefusedInAFolderThatMissedTheLastOne() throws Exception {
-        Path old = Files.createDirectory(almanac.home().resolve("old"));
-        for (String file : List.of(ClusterConfig.FILE, "admin.token", "cluster.secret")) {
-            Files.copy(cluster.config().folder().resolve(file), old.resolve(file));
-        }
-        almanac.ok("cluster add serve --dir data");
+    void nodeJoinsWithTheSecretAloneAndOutlivesAChangeFromAFolderThatLacksIt() throws Exception {
+        String join = "join --roles serve --dir other --url "
+                + cluster.config().nodes().getFirst().url();
+        almanac.write("wrong.secret", "wrong");
+        assertThat(almanac.run(join).err()).contains("--secret-file");
+        assertThat(almanac.run(join + " --secret-file wrong.secret").err()).contains("another cluster.secret");
+        int taken = cluster.config().node("serve-2").url().getPort();
+        assertThat(almanac.run(join + " --secret-file data/cluster.secret --port " + taken)
+                        .err())
+                .contains("serve-2 is a member with those ports");
+        ProcessHandle first = cluster.process("node-1").orElseThrow();
+        try {
+            assertThat(almanac.ok(join + " --secret-file data/cluster.secret").out())
+                    .contains("serve-3");
+            assertThat(LocalCluster.open(cluster.config().folder()).config()).isEqualTo(cluster.config());
 
-        try (Membership stale = new Membership(LocalCluster.open(old), _ -> {}, false)) {
-            assertThatThrownBy(() ->
-                            assertTimeoutPreemptively(Duration.ofMinutes(2), () -> stale.remove("serve-1", false)))
-                    .hasMessageContaining("node-1 runs with another cluster.json");
+            almanac.ok("cluster remove --dir data serve-1");
+
+            assertThat(holders()).containsOnly("serve-2", "serve-3");
+            assertThat(almanac.ok("get --dir other acme/t a").out()).contains("one");
+            assertThat(cluster.process("node-1")).contains(first);
+        } finally {
+            assertThat(almanac.run("down --dir other").out()).contains("Stopped 1 node");
         }
-        assertThat(LocalCluster.open(old).config().nodes())
-                .isEqualTo(cluster.config().nodes());
-        assertThat(map.read().of(Draining.FAMILY)).isEmpty();
     }
 
     @Test
@@ -128,7 +147,7 @@ class ServingChangesTest {
             changeASetting();
         }
 
-        assertThat(removal.finish().err()).contains("cluster.json has changed meanwhile");
+        removal.finish().expect(Exit.OK);
         assertThat(LocalCluster.open(config.folder()).config().settings()).containsEntry("history_uploads", "4");
     }
 

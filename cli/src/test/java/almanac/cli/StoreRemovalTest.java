@@ -1,29 +1,23 @@
 package almanac.cli;
 
-import static almanac.cli.Installation.signal;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Membership;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.engine.core.Role;
+import almanac.engine.members.Requests;
 import almanac.server.backup.Backup;
-import almanac.server.backup.BackupException;
 import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
-import almanac.server.node.OperatorMap;
+import almanac.server.node.ClusterCalls;
 import almanac.server.pointer.PointerService;
-import almanac.server.store.Leavers;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,163 +27,129 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreRemovalTest {
     private static final int TABLES = 24;
 
-    private interface Fault {
-        void strike() throws IOException, InterruptedException;
-    }
-
     private Installation almanac;
+    private LocalCluster cluster;
 
     @BeforeEach
     void start(@TempDir Path home) throws Exception {
         almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,commit,build,serve"
                 + " 127.0.0.1=store".repeat(4));
-        ClusterConfig config = cluster().config();
-        PointerService.format(config, config.nodes().getFirst());
-        cluster().up();
+        cluster = LocalCluster.open(almanac.home().resolve("data"));
+        PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
+        cluster.up();
     }
 
     @AfterEach
     void stop() throws Exception {
-        cluster().killAll();
+        cluster.killAll();
     }
 
     @Test
     void lostDiskCostsNoWriteThatTheLeavingNodeSaved() throws Exception {
-        removeWhile(this::loseADisk);
+        uploadWithoutTheFirst();
+        beginRemoval();
+        loseADisk();
+
+        almanac.ok("cluster restart --changed --dir data");
+
+        assertRemovedWithNoLoss();
     }
 
     @Test
     void lostDiskCostsNoWriteThatAFrozenLeavingNodeSaved() throws Exception {
-        LocalCluster before = cluster();
-        ProcessHandle leaver = before.process("store-4").orElseThrow();
-        try {
-            Throwable stop = catchThrowable(() -> removeWhile(() -> {
-                signal("-STOP", leaver);
-                loseADisk();
-            }));
-            assertThat(stop).hasMessageContaining("cluster remove --lost store-4");
-            signal("-CONT", leaver);
+        ProcessHandle leaver = cluster.process("store-4").orElseThrow();
+        uploadWithoutTheFirst();
+        Installation.signal("-STOP", leaver);
+        loseADisk();
+        cluster.launch("store-1");
 
-            almanac.ok("cluster remove --dir data --force store-4");
+        assertThat(almanac.run("cluster remove --dir data store-4").err()).contains("cluster remove --lost store-4");
+        Installation.signal("-CONT", leaver);
+        almanac.ok("cluster remove --dir data store-4");
 
-            assertThat(before.process("store-4")).isEmpty();
-            assertTablesAreWhole();
-        } finally {
-            leaver.destroyForcibly();
-        }
+        assertRemovedWithNoLoss();
     }
 
     @Test
-    void leavingNodeMayDie() throws Exception {
-        LocalCluster before = cluster();
-        assertThatThrownBy(() -> removeWhile(() -> before.kill("store-4")))
-                .hasMessageContaining("cluster remove --lost store-4");
+    void leavingNodeThatDiesIsGivenUpOnlyOnTheOperatorsWord() throws Exception {
+        uploadWithoutTheFirst();
+        beginRemoval();
+        cluster.kill("store-4");
+        cluster.launch("store-1");
+        Installation.await(
+                "the status names the cure",
+                () -> almanac.run("status --dir data").out().contains("--lost store-4"));
 
-        almanac.ok("cluster remove --dir data --force --lost store-4");
+        almanac.ok("cluster remove --dir data --lost store-4");
 
-        assertTablesAreWhole();
+        assertRemovedWithNoLoss();
     }
 
     @Test
-    void finishingAnInterruptedRemovalEndsTheWaitForItsNode() throws Exception {
-        LocalCluster before = cluster();
-        try {
-            assertThatThrownBy(() -> removeWhile(() -> {
-                        throw new InterruptedException();
-                    }))
-                    .hasCauseInstanceOf(InterruptedException.class);
+    void removalEndsWithoutItsCommandAndUpStopsTheNode() throws Exception {
+        upload();
+        beginRemoval();
+        Installation.await(
+                "it has left", () -> !almanac.ok("status --dir data").out().contains("store-4"));
 
-            almanac.ok("cluster restart --changed --dir data");
+        almanac.ok("up --dir data");
 
-            ClusterConfig config = cluster().config();
-            try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
-                assertThat(map.read().of(Leavers.FAMILY)).isEmpty();
-            }
-        } finally {
-            before.kill("store-4");
-        }
+        assertRemovedWithNoLoss();
     }
 
     @Test
-    void onlyForceFinishesAnInterruptedRemovalWhoseNodeIsDown() throws Exception {
-        LocalCluster before = cluster();
-        assertThatThrownBy(() -> removeWhile(() -> {
-                    before.kill("store-4");
-                    throw new InterruptedException();
-                }))
-                .hasCauseInstanceOf(InterruptedException.class);
-
-        assertThat(almanac.run("cluster restart --changed --dir data").err()).contains("--lost store-4");
-        almanac.ok("cluster restart --changed --force --dir data");
-
-        assertTablesAreWhole();
-    }
-
-    @Test
-    void backupThatKnowsTooFewStoresCallsNoTableDamaged() throws Exception {
-        uploadAnd(() -> {});
-        ClusterConfig config = cluster().config();
+    void backupWhoseFileNamesTooFewStoresFindsThemAll() throws Exception {
+        upload();
+        ClusterConfig config = cluster.config();
         ClusterConfig stale = new ClusterConfig(config.folder(), config.nodes().subList(0, 2), config.settings());
 
-        try {
-            Backup.Result backup =
-                    Backup.take(stale, almanac.home().resolve("saved"), OptionalInt.empty(), new Tally());
-            // By chance the one node that it knows has every object.
-            assertThat(backup.damaged()).isEmpty();
-        } catch (BackupException refusal) {
-            assertThat(refusal).hasMessageContaining("Copy the current cluster.json");
+        Backup.Result backup = Backup.take(stale, almanac.home().resolve("saved"), OptionalInt.empty(), new Tally());
+
+        assertThat(backup.damaged()).isEmpty();
+        assertThat(backup.tables()).isEqualTo(TABLES);
+    }
+
+    /** As a command that is ended at once would. */
+    private void beginRemoval() {
+        try (ClusterCalls calls = new ClusterCalls(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            calls.request(new Requests.Remove("store-4", false, false));
         }
     }
 
-    /** The fault strikes when the first of the others is down for its restart. */
-    private void removeWhile(Fault fault) throws Exception {
-        LocalCluster before = cluster();
-        AtomicBoolean struck = new AtomicBoolean();
-        try (Membership membership = new Membership(
-                before,
-                line -> {
-                    if (line.equals("Starting store-1") && struck.compareAndSet(false, true)) {
-                        uploadAnd(fault);
-                    }
-                },
-                true)) {
-            membership.remove("store-4", false);
-        }
-
-        assertThat(struck).isTrue();
-        assertThat(before.process("store-4")).isEmpty();
-        assertTablesAreWhole();
+    private void loseADisk() throws Exception {
+        cluster.kill("store-2");
+        Folders.delete(cluster.config().folderOf(cluster.config().node("store-2")));
+        cluster.launch("store-2");
     }
 
-    private void loseADisk() throws IOException, InterruptedException {
-        cluster().kill("store-2");
-        Folders.delete(cluster().config().folderOf(cluster().config().node("store-2")));
-        cluster().launch("store-2");
-    }
-
-    private void assertTablesAreWhole() throws Exception {
+    private void assertRemovedWithNoLoss() throws Exception {
+        assertThat(cluster.process("store-4")).isEmpty();
+        assertThat(LocalCluster.open(cluster.config().folder()).config().with(Role.STORE))
+                .hasSize(3);
+        // A backup reads from the store, and not from a node's cache.
+        assertThat(Backup.take(cluster.config(), almanac.home().resolve("saved"), OptionalInt.empty(), new Tally())
+                        .damaged())
+                .isEmpty();
         for (int table = 0; table < TABLES; table++) {
             assertThat(almanac.ok("export acme/t" + table + " --dir data").out().lines())
                     .containsExactly("sku,price", "a," + table);
         }
     }
 
-    private void uploadAnd(Fault fault) {
-        ClusterConfig config = cluster().config();
-        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
-        admin.createTenant("acme");
-        for (int table = 0; table < TABLES; table++) {
-            admin.table("acme/t" + table).replace(Csv.of("sku,price\na," + table + "\n"));
-        }
-        try {
-            fault.strike();
-        } catch (IOException | InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
+    /** Some of the objects then lie only on the second node and the fourth. */
+    private void uploadWithoutTheFirst() throws Exception {
+        cluster.kill("store-1");
+        upload();
     }
 
-    private LocalCluster cluster() {
-        return LocalCluster.open(almanac.home().resolve("data"));
+    private void upload() {
+        ClusterConfig config = cluster.config();
+        try (Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())) {
+            admin.createTenant("acme");
+            for (int table = 0; table < TABLES; table++) {
+                admin.table("acme/t" + table).replace(Csv.of("sku,price\na," + table + "\n"));
+            }
+        }
     }
 }

@@ -20,11 +20,9 @@ import almanac.engine.maintain.Folds;
 import almanac.engine.maintain.Purges;
 import almanac.engine.node.Node;
 import almanac.engine.place.Balancer;
-import almanac.engine.place.StoreChange;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.Scheduler;
-import almanac.engine.port.StoreNodes;
 import almanac.engine.protocol.Builders;
 import almanac.engine.protocol.Writes;
 import almanac.engine.rebase.RebaseHost;
@@ -150,10 +148,6 @@ public final class Engine {
         node.scheduler().start("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
-            StoreNodes stores = node.store().nodes();
-            if (stores != null) {
-                new StoreChange(node.scheduler(), node.catalog(), node.members(), stores).start(node.id());
-            }
             revocations.start();
             lookups.start();
             compactor.start();

@@ -60,6 +60,8 @@ public enum Kind {
     ROLLING_RESTART,
     RESTART_UNDER_FAULTS,
     LOSE_ZONE,
+    LOSE_POINTER,
+    LOSE_STORE,
     BACKUP,
     BACKUP_KILLED,
     BACKUP_PAUSED,
@@ -78,8 +80,11 @@ public enum Kind {
             .flatMap(List::stream)
             .toList();
 
-    /** What makes a cluster meet this kind's damage soon: a quick scrubber, or frequent snapshots. */
+    /** What makes a cluster meet this kind's damage soon: quick replacements, a quick scrubber, or frequent snapshots. */
     public List<String> settings() {
+        if (this == LOSE_POINTER || this == LOSE_STORE) {
+            return List.of("replace_after_seconds=" + LostNode.REPLACE_AFTER_SECONDS);
+        }
         if (damagesStore() || this == BACKUP_UNDER_FAULT) {
             return List.of("store_scrub_pause_millis=4000", "store_scrub_mib_per_second=256");
         }
@@ -108,7 +113,7 @@ public enum Kind {
 
     boolean appliesTo(LocalCluster local) {
         return switch (this) {
-            case DAMAGE_STORE, STREAM_KILL_STORE, STORES_DOWN, REPLACE_STORE ->
+            case DAMAGE_STORE, STREAM_KILL_STORE, STORES_DOWN, REPLACE_STORE, LOSE_STORE ->
                 !local.cluster().withRole("store").isEmpty();
             case GROW_STORES, SHRINK_STORES ->
                 local.cluster().nodes().stream().anyMatch(node -> node.roles().equals(List.of("store")));

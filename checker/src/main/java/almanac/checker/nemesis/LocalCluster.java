@@ -314,6 +314,17 @@ public final class LocalCluster implements AutoCloseable {
                 .orElse(List.of("The status doesn't name it."));
     }
 
+    String membershipOf(Node node, Node asked) {
+        return http.send(asked, askStatus(), TIMEOUT)
+                .json()
+                .path("nodes")
+                .valueStream()
+                .filter(status -> status.path("id").asString().equals(node.id()))
+                .map(status -> status.path("membership").asString())
+                .findAny()
+                .orElse("");
+    }
+
     boolean isReady(Node node) {
         return http.send(node, Message.of("GET", "/health"), TIMEOUT).status() == 200;
     }

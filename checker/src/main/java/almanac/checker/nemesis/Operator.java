@@ -19,7 +19,7 @@ final class Operator {
     }
 
     void run(Kind kind) throws IOException, InterruptedException {
-        // The commands refuse to restart nodes while a table has one copy.
+        // Planned stops wait until every node is safe to stop, which none is that holds an only copy.
         scene.workload().keepSpareCopies(true);
         scene.awaitWhole(true);
         switch (kind) {
@@ -37,6 +37,8 @@ final class Operator {
             case ROLLING_RESTART -> scene.command(kind.label(), local.cluster().nodes(), "cluster", "restart");
             case RESTART_UNDER_FAULTS -> new Stops(scene).restartUnderFaults();
             case LOSE_ZONE -> new LostZone(scene).run();
+            case LOSE_POINTER -> new LostNode(scene, "pointer").run();
+            case LOSE_STORE -> new LostNode(scene, "store").run();
             case BACKUP -> new Backups(scene).backUp();
             case BACKUP_KILLED,
                     BACKUP_PAUSED,

@@ -61,7 +61,7 @@ final class WrongDisks {
         scene.note(kind.label(), members, start);
     }
 
-    /** Starts one member with a cluster.json in which it is the only one, as from before the others were added. */
+    /** Starts one member with a cluster.json in which it is the only one, as from before the others were added. It must join them. */
     void startAlone() throws IOException, InterruptedException {
         List<Node> lone = List.of(scene.pick(members));
         Path real = local.cluster().file();
@@ -84,7 +84,7 @@ final class WrongDisks {
         long start = scene.nowMicros();
         local.kill(lone);
         local.start(lone.getFirst(), file);
-        awaitRefusal(lone);
+        scene.awaitWhole(true);
         local.kill(lone);
         local.start(lone.getFirst());
         scene.note(Kind.POINTER_ALONE.label(), lone, start);

@@ -1,6 +1,7 @@
 package almanac.cli.cluster;
 
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -40,6 +41,10 @@ record Health(boolean ready, @Nullable String refusal) {
         } catch (IOException | JacksonException notListeningYet) {
             return UNREADY;
         }
+    }
+
+    boolean isRetired() {
+        return refusal != null && refusal.startsWith(Roster.RETIRED);
     }
 
     private static Health explained(@Nullable InputStream body) {

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shape of a cluster on loopback, one role a node. It always has three pointer nodes.
+ * The shape of a cluster on loopback, one role a node.
  *
  * @param firstPort the HTTP port of serve-1; the other ports follow it
  * @param settings goes into cluster.json
@@ -24,14 +24,27 @@ public record Layout(
         int committers,
         int builders,
         Map<String, String> settings,
-        @Nullable Path servingParent) {
+        @Nullable Path servingParent,
+        int pointers) {
     private static final int POINTERS = 3;
 
     public Layout {
-        if (serving < 1 || stores < 1 || committers < 1 || builders < 1) {
+        if (pointers < 1 || serving < 1 || stores < 1 || committers < 1 || builders < 1) {
             throw new ClusterException("a cluster needs at least one node of each role");
         }
         settings = Map.copyOf(settings);
+    }
+
+    /** With three pointer nodes. */
+    public Layout(
+            int firstPort,
+            int serving,
+            int stores,
+            int committers,
+            int builders,
+            Map<String, String> settings,
+            @Nullable Path servingParent) {
+        this(firstPort, serving, stores, committers, builders, settings, servingParent, POINTERS);
     }
 
     /** The default cluster, which survives the loss of any one node. {@link FreePorts#find} gives a port. */
@@ -40,7 +53,7 @@ public record Layout(
     }
 
     public Layout withSettings(Map<String, String> settings) {
-        return new Layout(firstPort, serving, stores, committers, builders, settings, servingParent);
+        return new Layout(firstPort, serving, stores, committers, builders, settings, servingParent, pointers);
     }
 
     public List<NodeConfig> nodes() {
@@ -60,7 +73,7 @@ public record Layout(
 
     private int count(Role role) {
         return switch (role) {
-            case POINTER -> POINTERS;
+            case POINTER -> pointers;
             case STORE -> stores;
             case COMMIT -> committers;
             case BUILD -> builders;

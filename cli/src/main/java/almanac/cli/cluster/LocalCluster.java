@@ -83,6 +83,19 @@ public final class LocalCluster {
         return config;
     }
 
+    /** The folder's cluster.json as it is now. */
+    ClusterConfig readFile() {
+        return ClusterFiles.read(config.folder().resolve(ClusterConfig.FILE));
+    }
+
+    /** Takes a node that has left the cluster out of cluster.json. */
+    void forget(String id) throws IOException {
+        ClusterConfig file = readFile();
+        if (!file.without(id).equals(file)) {
+            file.without(id).write();
+        }
+    }
+
     /** The same processes, under a changed cluster.json. */
     LocalCluster with(ClusterConfig changed) {
         return new LocalCluster(changed, started);
@@ -103,7 +116,7 @@ public final class LocalCluster {
             for (NodeConfig node : stopped) {
                 launch(node);
             }
-            awaitReady(config.nodes());
+            awaitReady(config.ownNodes());
             return stopped.size();
         }
     }
@@ -111,7 +124,7 @@ public final class LocalCluster {
     /** Refuses unless the nodes that are not running could listen, and returns those. */
     public List<NodeConfig> requireFreePorts() throws IOException {
         List<NodeConfig> stopped = new ArrayList<>();
-        for (NodeConfig node : config.nodes()) {
+        for (NodeConfig node : config.ownNodes()) {
             if (process(node).isEmpty()) {
                 Ports.requireFree(node);
                 stopped.add(node);
@@ -122,7 +135,7 @@ public final class LocalCluster {
 
     /** Stops every node, by force if it takes long, and returns how many were running. The data stays. */
     public int down() throws IOException, InterruptedException {
-        return stop(config.nodes());
+        return stop(config.ownNodes());
     }
 
     int stop(List<NodeConfig> nodes) throws IOException, InterruptedException {
@@ -152,10 +165,10 @@ public final class LocalCluster {
 
     /** Ends all nodes at once with SIGKILL, and waits until they are gone. */
     public void killAll() throws IOException, InterruptedException {
-        for (NodeConfig node : config.nodes()) {
+        for (NodeConfig node : config.ownNodes()) {
             process(node).ifPresent(ProcessHandle::destroyForcibly);
         }
-        for (NodeConfig node : config.nodes()) {
+        for (NodeConfig node : config.ownNodes()) {
             kill(node.id());
         }
     }
@@ -198,7 +211,9 @@ public final class LocalCluster {
     /** Whether it is known that no node is running. Nodes on other machines may be. */
     public boolean isDown() throws IOException {
         for (NodeConfig node : config.nodes()) {
-            if (!node.host().equals(Ports.LOOPBACK) || process(node).isPresent()) {
+            if (node.runsElsewhere()
+                    || !node.host().equals(Ports.LOOPBACK)
+                    || process(node).isPresent()) {
                 return false;
             }
         }
@@ -235,7 +250,8 @@ public final class LocalCluster {
         started.put(node.id(), process);
     }
 
-    private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    private void awaitReady(List<NodeConfig> awaited) throws IOException, InterruptedException {
+        List<NodeConfig> nodes = new ArrayList<>(awaited);
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
         SSLSocketFactory tls = config.usesTls()
                 ? Authorities.in(TlsFiles.authoritiesOf(config)).getSocketFactory()
@@ -255,7 +271,17 @@ public final class LocalCluster {
                 return;
             }
             if (System.nanoTime() - lookedNanos > LOOK_INTERVAL.toNanos()) {
-                waiting.forEach(node -> requireWilling(node, Health.of(node, tls), refusals));
+                for (NodeConfig node : List.copyOf(waiting)) {
+                    Health health = Health.of(node, tls);
+                    requireWilling(node, health, refusals);
+                    // Its removal outlasted the command that began it.
+                    if (health.isRetired()) {
+                        stop(List.of(node));
+                        forget(node.id());
+                        nodes.remove(node);
+                        waiting.remove(node);
+                    }
+                }
                 lookedNanos = System.nanoTime();
             }
             if (System.nanoTime() - deadlineNanos > 0) {

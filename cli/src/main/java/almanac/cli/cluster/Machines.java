@@ -8,101 +8,51 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Starts and stops a cluster's processes: by itself on this machine, and elsewhere by asking the operator to. */
-sealed interface Machines {
-    /** Gets the changed cluster.json to every node. The caller waits for the effect, here as below. */
-    void distribute(ClusterConfig cluster);
+/** Starts and stops a cluster's processes: by itself those of this folder on loopback, and any other by asking the operator to. */
+record Machines(LocalCluster processes, Consumer<String> log) {
+    boolean runsHere(NodeConfig node) {
+        return processes.isOnThisMachine() && !node.runsElsewhere();
+    }
 
-    /** The same for another file of the cluster's folder. */
-    void distribute(Path file);
-
-    void start(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException;
-
-    void stop(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException, InterruptedException;
-
-    /** Throws if a node that was started is known to have died. */
-    void requireRunning(ClusterConfig cluster, NodeConfig node) throws IOException;
-
-    /** Whether the node is one that `up` would start. */
-    boolean isStopped(ClusterConfig cluster, NodeConfig node) throws IOException;
-
-    /** How long to wait for one step. */
-    Duration patience();
-
-    record Local(LocalCluster processes, Consumer<String> log) implements Machines {
-        @Override
-        public void distribute(ClusterConfig cluster) {
-            // They all read the one file.
-        }
-
-        @Override
-        public void distribute(Path file) {}
-
-        @Override
-        public void start(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException {
-            for (NodeConfig node : nodes) {
-                log.accept("Starting " + node.id());
-                processes.with(cluster).launch(node.id());
-            }
-        }
-
-        @Override
-        public void stop(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException, InterruptedException {
-            nodes.forEach(node -> log.accept("Stopping " + node.id()));
-            processes.stop(nodes);
-        }
-
-        @Override
-        public void requireRunning(ClusterConfig cluster, NodeConfig node) throws IOException {
-            processes.requireRunning(node);
-        }
-
-        @Override
-        public boolean isStopped(ClusterConfig cluster, NodeConfig node) throws IOException {
-            return processes.with(cluster).process(node.id()).isEmpty();
-        }
-
-        @Override
-        public Duration patience() {
-            return Duration.ofHours(1);
+    /** Gets a file of the cluster's folder to every node. The caller waits for the effect, here as below. */
+    void distribute(ClusterConfig cluster, Path file) {
+        if (!cluster.nodes().stream().allMatch(this::runsHere)) {
+            log.accept("Now copy " + file + " to every machine, keeping its mode.");
         }
     }
 
-    record Remote(Consumer<String> ask) implements Machines {
-        @Override
-        public void distribute(ClusterConfig cluster) {
-            ask.accept("Now copy " + cluster.folder().resolve(ClusterConfig.FILE) + " to every machine. A new machine"
-                    + " also needs admin.token, cluster.secret and any certificates.");
+    void start(ClusterConfig cluster, NodeConfig node) throws IOException {
+        if (runsHere(node)) {
+            log.accept("Starting " + node.id());
+            processes.with(cluster).launch(node.id());
+        } else {
+            log.accept("Now on " + node.host() + ": systemctl start almanac@" + node.id());
         }
+    }
 
-        @Override
-        public void distribute(Path file) {
-            ask.accept("Now copy " + file + " to every machine, keeping its mode.");
+    void stop(NodeConfig node) throws IOException, InterruptedException {
+        if (runsHere(node)) {
+            log.accept("Stopping " + node.id());
+            processes.stop(List.of(node));
+        } else {
+            log.accept("Now on " + node.host() + ": systemctl stop almanac@" + node.id());
         }
+    }
 
-        @Override
-        public void start(ClusterConfig cluster, List<NodeConfig> nodes) {
-            nodes.forEach(node -> ask.accept("Now on " + node.host() + ": systemctl start almanac@" + node.id()));
+    /** Throws if a node that was started is known to have died. */
+    void requireRunning(NodeConfig node) throws IOException {
+        if (runsHere(node)) {
+            processes.requireRunning(node);
         }
+    }
 
-        @Override
-        public void stop(ClusterConfig cluster, List<NodeConfig> nodes) {
-            nodes.forEach(node -> ask.accept("Now on " + node.host() + ": systemctl stop almanac@" + node.id()));
-        }
+    /** Whether the node is one that `up` would start. */
+    boolean isStopped(ClusterConfig cluster, NodeConfig node) throws IOException {
+        return runsHere(node) && processes.with(cluster).process(node.id()).isEmpty();
+    }
 
-        @Override
-        public void requireRunning(ClusterConfig cluster, NodeConfig node) {
-            // The operator is there to see.
-        }
-
-        @Override
-        public boolean isStopped(ClusterConfig cluster, NodeConfig node) {
-            return false;
-        }
-
-        @Override
-        public Duration patience() {
-            return Duration.ofDays(1);
-        }
+    /** How long to wait for one step. */
+    Duration patience() {
+        return processes.isOnThisMachine() ? Duration.ofHours(1) : Duration.ofDays(1);
     }
 }

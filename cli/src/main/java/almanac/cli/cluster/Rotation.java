@@ -50,7 +50,7 @@ final class Rotation {
     }
 
     private Watch distribute(Path file) throws IOException, InterruptedException {
-        machines.distribute(file);
+        machines.distribute(cluster, file);
         Watch watch = new Watch(cluster, machines, log);
         String digest = Secrets.of(cluster).digest();
         for (NodeConfig node : cluster.nodes()) {

@@ -37,6 +37,12 @@ final class Watch {
                     .orElse(JsonTree.parse("{}"));
         }
 
+        /** Whether this is a status, and the node is no member in it. */
+        boolean lacks(NodeConfig node) {
+            return !json.path("verdict").asString("").isEmpty()
+                    && of(node).path("id").asString("").isEmpty();
+        }
+
         boolean says(NodeConfig node, String flag) {
             return of(node).path(flag).asBoolean(false);
         }
@@ -77,7 +83,7 @@ final class Watch {
 
     /** From now on a wait goes on though this node is stopped. */
     void doWithout(NodeConfig node) {
-        needed.remove(node);
+        needed.removeIf(other -> other.id().equals(node.id()));
     }
 
     Watch withoutStoppedNodes() throws IOException {

@@ -5,14 +5,15 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
-import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,12 @@ final class CertifyCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, paramLabel = "FOLDER", description = "The cluster's folder.")
     Path dir = Path.of("");
 
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "Also this host, which is about to join. May be repeated.")
+    List<String> hosts = List.of();
+
     @Mixin
     Output output = new Output();
 
@@ -38,8 +45,10 @@ final class CertifyCommand implements Callable<Integer> {
             throw new Failure(Exit.USAGE, "TLS is off. Add \"tls\": \"true\" to the settings in cluster.json first");
         }
         config.write();
-        for (NodeConfig node : config.nodes()) {
-            Path certificate = TlsFiles.of(config, node.host()).certificate();
+        config.certify(hosts);
+        for (String host :
+                Stream.concat(config.ownHosts().stream(), hosts.stream()).toList()) {
+            Path certificate = TlsFiles.of(config, host).certificate();
             if (Files.notExists(certificate)) {
                 throw new Failure(
                         Exit.FAILED,

@@ -5,6 +5,7 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Text;
 import almanac.engine.core.Role;
+import almanac.engine.members.Policy;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.ClusterFiles.Member;
@@ -100,6 +101,9 @@ public final class ClusterCommands {
             if (config.with(Role.POINTER).size() < 3 || config.with(Role.STORE).size() < 3) {
                 output.remark("With fewer than 3 pointer or store nodes, the cluster won't survive the loss of one.");
             }
+            if (config.with(Role.POINTER).size() < Policy.AMPLE_VOTERS) {
+                output.remark("With fewer than five pointer nodes, writes stop if one restarts while another is lost.");
+            }
             return Exit.OK.code();
         }
 
@@ -126,7 +130,7 @@ public final class ClusterCommands {
                     nodeAndZone.length == 2 ? nodeAndZone[1] : null);
         }
 
-        private static Role role(String label) {
+        static Role role(String label) {
             return Arrays.stream(Role.values())
                     .filter(role -> role.label().equals(label))
                     .findFirst()

@@ -20,6 +20,9 @@ final class LayoutOptions {
     @Option(names = "--serving", paramLabel = "N", description = "Serving nodes. Default: ${DEFAULT-VALUE}.")
     int serving = STANDARD.serving();
 
+    @Option(names = "--pointers", paramLabel = "N", description = "Pointer nodes. Default: ${DEFAULT-VALUE}.")
+    int pointers = STANDARD.pointers();
+
     @Option(names = "--stores", paramLabel = "N", description = "Store nodes. Default: ${DEFAULT-VALUE}.")
     int stores = STANDARD.stores();
 
@@ -40,6 +43,6 @@ final class LayoutOptions {
     SettingOptions settings = new SettingOptions();
 
     Layout layout() {
-        return new Layout(port, serving, stores, committers, builders, settings.all(), servingParent);
+        return new Layout(port, serving, stores, committers, builders, settings.all(), servingParent, pointers);
     }
 }

@@ -63,7 +63,7 @@ public final class LocalCommands {
                       API and web page  %s
                       Admin token       %s
                       Stop it with      almanac down --dir %s""".formatted(
-                                            Text.count(config.nodes().size(), "node"),
+                                            Text.count(config.ownNodes().size(), "node"),
                                             started,
                                             Text.duration(System.nanoTime() - startNanos),
                                             url,

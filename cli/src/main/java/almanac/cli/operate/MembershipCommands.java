@@ -1,7 +1,7 @@
 package almanac.cli.operate;
 
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Membership;
+import almanac.cli.cluster.MemberChanges;
 import almanac.cli.cluster.TlsSwitch;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
@@ -36,13 +36,13 @@ final class MembershipCommands {
         @Mixin
         Output output = new Output();
 
-        abstract void apply(Membership membership) throws IOException, InterruptedException;
+        abstract void apply(MemberChanges membership) throws IOException, InterruptedException;
 
         @Override
         public Integer call() throws IOException, InterruptedException {
             LocalCluster cluster = folder.running();
             TlsSwitch.requireNone(cluster.config());
-            try (Membership membership = new Membership(cluster, Change::tell, force)) {
+            try (MemberChanges membership = new MemberChanges(cluster, Change::tell, force)) {
                 apply(membership);
             }
             return Exit.OK.code();
@@ -58,7 +58,7 @@ final class MembershipCommands {
             name = "add",
             description = {
                 "Add a node to a running cluster.",
-                "A store node takes a rolling restart; the other roles take none. " + GUIDED
+                "No other node restarts. On a new machine, `almanac join` needs no files but the secret."
             },
             footer = {"  almanac cluster add serve", "  almanac cluster add --dir prod db4=store"})
     static final class Add extends Change {
@@ -66,7 +66,7 @@ final class MembershipCommands {
         String member = "";
 
         @Override
-        void apply(Membership membership) throws IOException, InterruptedException {
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
             NodeConfig node =
                     membership.add(ClusterCommands.Init.member(member.contains("=") ? member : "127.0.0.1=" + member));
             output.result(
@@ -86,11 +86,11 @@ final class MembershipCommands {
         @Parameters(paramLabel = "ID", description = "The node.")
         String id = "";
 
-        @Option(names = "--cancel", description = "Give the node work again.")
+        @Option(names = "--cancel", description = "Give the node work again, and end its removal.")
         boolean cancel;
 
         @Override
-        void apply(Membership membership) throws IOException, InterruptedException {
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
             if (cancel) {
                 membership.cancelDrain(id);
             } else {
@@ -106,7 +106,7 @@ final class MembershipCommands {
             name = "remove",
             description = {
                 "Drain a node, take it out of the cluster and stop it. It may be dead already.",
-                "A store node takes a rolling restart. " + GUIDED
+                "No other node restarts. The removal goes on if this command is ended, until `drain --cancel`."
             },
             footer = "  almanac cluster remove serve-2")
     static final class Remove extends Change {
@@ -117,11 +117,9 @@ final class MembershipCommands {
         boolean lost;
 
         @Override
-        void apply(Membership membership) throws IOException, InterruptedException {
-            NodeConfig node = membership.remove(id, lost);
-            output.result(
-                    Map.of("node", id),
-                    () -> "Removed " + id + ". Its folder, " + node.dir() + ", is yours to delete.");
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
+            membership.remove(id, lost);
+            output.result(Map.of("node", id), () -> "Removed " + id + ". Its folder is yours to delete.");
         }
     }
 
@@ -136,7 +134,7 @@ final class MembershipCommands {
         boolean onlyChanged;
 
         @Override
-        void apply(Membership membership) throws IOException, InterruptedException {
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
             List<String> ids =
                     membership.restart(onlyChanged).stream().map(NodeConfig::id).toList();
             output.result(Map.of("restarted", ids), () -> "Restarted " + Text.count(ids.size(), "node") + ".");
@@ -156,7 +154,7 @@ final class MembershipCommands {
         String which = "";
 
         @Override
-        void apply(Membership membership) throws IOException, InterruptedException {
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
             switch (which) {
                 case "admin-token" -> membership.rotateAdminToken();
                 case "secret" -> membership.rotateSecret();

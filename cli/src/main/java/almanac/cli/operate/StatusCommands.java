@@ -4,13 +4,16 @@ import almanac.cli.terminal.ClientCommand;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
+import almanac.cli.terminal.Trees;
 import almanac.client.Almanac;
 import almanac.client.JsonTree;
 import almanac.client.Table;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Looking at a cluster or a table from outside. */
 public final class StatusCommands {
@@ -30,8 +33,19 @@ public final class StatusCommands {
             JsonTree status = table == null
                     ? almanac.status()
                     : almanac.table(table).info().json();
-            output.result(status, () -> Text.outline(status));
+            output.result(status, () -> table == null ? verdictFirst(status) : Text.outline(status));
             return Exit.OK;
+        }
+
+        private static String verdictFirst(JsonTree status) {
+            ObjectNode rest = (ObjectNode) Trees.of(status);
+            rest.remove(List.of("verdict", "reasons"));
+            return "verdict  " + Text.inert(status.path("verdict").asString("unknown"))
+                    + status.path("reasons")
+                            .valueStream()
+                            .map(reason -> "\n  " + Text.inert(reason.asString()))
+                            .collect(Collectors.joining())
+                    + "\n\n" + Text.outline(rest);
         }
     }
 

@@ -103,7 +103,7 @@ public final class Text {
         return outline(Trees.of(object));
     }
 
-    private static String outline(JsonNode object) {
+    public static String outline(JsonNode object) {
         List<List<String>> plain = new ArrayList<>();
         List<String> sections = new ArrayList<>();
         for (Map.Entry<String, JsonNode> field : object.properties()) {

@@ -1,6 +1,9 @@
 package almanac.engine.catalog;
 
 import almanac.engine.core.Cbor;
+import almanac.engine.port.PointerStore;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,5 +39,16 @@ public record Family<T>(
 
     public String key(String name) {
         return prefix + name;
+    }
+
+    /** This family's records in a whole map, by name. */
+    public SortedMap<String, T> in(PointerStore.Changes map) {
+        SortedMap<String, T> records = new TreeMap<>();
+        for (PointerStore.Change change : map.changes()) {
+            if (change.key().startsWith(prefix) && change.value() != null) {
+                records.put(change.key().substring(prefix.length()), decoder.apply(change.value()));
+            }
+        }
+        return records;
     }
 }

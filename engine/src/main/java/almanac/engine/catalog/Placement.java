@@ -34,6 +34,10 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
         return HexFormat.of().toHexDigits(Cbor.fingerprint(heldBy(List.of())));
     }
 
+    public Placement withAtLeast(int least) {
+        return copies >= least ? this : new Placement(least, overwriteEdits, policy, holders);
+    }
+
     public Placement heldBy(List<String> nodes) {
         return new Placement(copies, overwriteEdits, policy, nodes);
     }
@@ -51,7 +55,12 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
         inOrder.sort(Comparator.comparingInt(node -> holders.contains(node)
                 ? 0
                 : Draining.includes(catalog, node) ? 4 : !members.isLive(node) ? 3 : members.isLeaving(node) ? 2 : 1));
-        List<String> chosen = inOrder.stream().limit(wanted).toList();
+        List<String> chosen = inOrder.stream()
+                .limit(Math.max(
+                        wanted,
+                        Restarting.leastCopies(
+                                catalog, inOrder.stream().limit(1).toList())))
+                .toList();
         List<String> lasting = chosen.stream()
                 .filter(node -> holders.contains(node) || !Draining.includes(catalog, node))
                 .toList();

@@ -98,6 +98,7 @@ public final class Members {
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> percentages = new ConcurrentHashMap<>();
     private final Signal alerted = new Signal();
+    private boolean isWatching;
     private long alertUntilMillis = Long.MIN_VALUE;
 
     public Members(List<Member> members, Scheduler scheduler, Calls calls) {
@@ -121,6 +122,7 @@ public final class Members {
             while (!self.hasStarted()) {
                 scheduler.sleep(20);
             }
+            isWatching = true;
             watch();
         });
     }
@@ -130,11 +132,13 @@ public final class Members {
         Map<Role, List<String>> next = byRole(members);
         Stream.of(Role.SERVE, Role.BUILD, Role.COMMIT)
                 .flatMap(role -> requireNonNull(next.get(role)).stream())
-                .filter(node -> !watched.contains(node))
+                .filter(node -> !watched.contains(node) && (isWatching || !zones.containsKey(node)))
                 .forEach(down::add);
         zones = zones(members);
         byRole = next;
-        watch();
+        if (isWatching) {
+            watch();
+        }
     }
 
     public List<String> with(Role role) {

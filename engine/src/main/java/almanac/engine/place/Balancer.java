@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Restarting;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.clean.Cleaner;
@@ -105,8 +106,13 @@ public final class Balancer {
             for (Versioned<Placement> record : node.catalog().list(Placement.FAMILY, "")) {
                 String table = record.name();
                 records.put(table, record);
-                tables.add(
-                        new Moves.Held(table, record.get(), bytes.applyAsLong(table), traffic.getOrDefault(table, 0L)));
+                tables.add(new Moves.Held(
+                        table,
+                        record.get()
+                                .withAtLeast(Restarting.leastCopies(
+                                        node.catalog(), record.get().holders())),
+                        bytes.applyAsLong(table),
+                        traffic.getOrDefault(table, 0L)));
             }
             return Moves.plan(
                     tables,

@@ -1,4 +1,4 @@
-/** Decides which nodes hold each table, and follows changes to the list of stores. */
+/** Decides which nodes hold each table. */
 @NullMarked
 package almanac.engine.place;
 

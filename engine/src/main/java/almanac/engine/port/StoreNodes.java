@@ -4,35 +4,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * The nodes behind a replicated {@link ObjectStore}. A process keeps the list that it started with, so during a change
- * an object may have been saved under another list than its reader's. Any thread.
- */
+/** The nodes behind a replicated {@link ObjectStore}, and the arithmetic of their lists. Any thread. */
 public interface StoreNodes {
     int MAX_REPLICAS = 3;
 
     String IN_ZONE = " in zone ";
-
-    /** What a store must know of the lists that other processes use. */
-    interface OtherLists {
-        /** For a tool that has the store to itself. */
-        OtherLists NONE = new OtherLists() {
-            @Override
-            public CompletableFuture<?> putsMayStart() {
-                return CompletableFuture.completedFuture(true);
-            }
-
-            @Override
-            public boolean areCoveredBy(Set<String> nodes) {
-                return true;
-            }
-        };
-
-        CompletableFuture<?> putsMayStart();
-
-        /** A listing, and a verdict that an object is missing, need this of the nodes that vouch for them. */
-        boolean areCoveredBy(Set<String> nodes);
-    }
 
     /** How many nodes of a list have saved each object that was put under it. */
     static int majority(int listSize) {
@@ -57,6 +33,11 @@ public interface StoreNodes {
         return mostReplicasOutside(nodes, list) < majority(list.size());
     }
 
+    /** Whether the nodes, by id, include a majority of every object's holders under the list. */
+    static boolean haveMajorities(Set<String> nodes, List<String> list) {
+        return mostReplicasOutside(nodes, list) <= Math.min(MAX_REPLICAS, list.size()) - majority(list.size());
+    }
+
     /** Of any one object. With enough zones, each replica is in another. */
     static long mostReplicasOutside(Set<String> nodes, List<String> list) {
         List<String> outside =
@@ -68,14 +49,9 @@ public interface StoreNodes {
         return entries.stream().map(StoreNodes::zoneOf).distinct().count();
     }
 
-    /** This process's list, sorted: see {@link #entry}. */
-    List<String> ids();
-
-    void heed(OtherLists others);
-
     /**
-     * Every node has its share of all that the others held this long before it answered. Fails with {@code UNAVAILABLE}
-     * unless all the nodes are ready, and use this process's list.
+     * Every node of the list has its share of all that the others held this long before it answered. Fails with {@code
+     * UNAVAILABLE} unless all the {@linkplain StoreEpoch#sources sources} refuse the puts of earlier epochs.
      */
-    CompletableFuture<Long> repairLagMillis();
+    CompletableFuture<Long> repairLagMillis(StoreEpoch epoch);
 }

@@ -3,8 +3,13 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.catalog.StoreLists;
+import almanac.engine.catalog.Membership;
+import almanac.engine.cluster.Member;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.members.Policy;
+import almanac.engine.members.Requests;
+import almanac.engine.port.ObjectStore;
 import almanac.engine.port.StoreNodes;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Edit;
@@ -19,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The nodes restart in any order, and after each step every store node in turn stops while the cleaner works. {@code
- * -Dsimulation.orders=20} tries more orders.
+ * After every step of a change, the leader changes, writers restart, and each store node in turn stops while the cleaner
+ * works. {@code -Dsimulation.orders=20} tries more orders.
  */
 class ChangingStoresTest {
     private static final int ORDERS = Integer.getInteger("simulation.orders", 1);
@@ -28,20 +33,20 @@ class ChangingStoresTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void addingAStoreLosesNothing(int count) {
-        inSomeOrders(count, story -> story.changeTo(stores(1, count + 1)));
+        inSomeOrders(count, story -> story.change(stores(1, count + 1), () -> story.fleet.add("store-" + (count + 1))));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
     void removingAStoreLosesNothing(int count) {
-        inSomeOrders(count, story -> story.changeTo(stores(2, count)));
+        inSomeOrders(count, story -> story.removeTheFirst(count));
     }
 
     @Test
     void replacingTheOnlyStoreLosesNothing() {
         inSomeOrders(1, story -> {
-            story.changeTo(stores(1, 2));
-            story.changeTo(stores(2, 2));
+            story.change(stores(1, 2), () -> story.fleet.add("store-2"));
+            story.removeTheFirst(2);
         });
     }
 
@@ -49,31 +54,79 @@ class ChangingStoresTest {
     @ValueSource(ints = {2, 3, 4, 5})
     void replacingADiskLosesNothing(int count) {
         inSomeOrders(count, story -> {
-            story.nodes.stop("store-1");
-            story.nodes.loseDisk("store-1");
+            story.destroy("store-1");
             story.work();
-            story.nodes.restart("store-1");
+            story.fleet.start("store-1");
+            story.fleet.pass(1000);
             story.stopEachStore();
         });
     }
 
     @Test
-    void twoStoresTakenOutAtOnceStopTheCleanerAndAreAskedBack() {
-        inSomeOrders(3, story -> {
-            story.work();
-            story.nodes.configured = stores(1, 1);
-            story.nodes.restart("store-1");
-            story.restartMachines();
-            List<String> objects = story.scene.cluster.objects.names("");
-            story.scene.outside.sleep(2 * Troubles.LASTING_MILLIS);
+    void lostStoresAreReplacedOneAfterAnother() {
+        inSomeOrders(5, story -> {
+            story.change(stores(2, 5), () -> story.destroy("store-1"));
+            story.change(stores(3, 5), () -> story.destroy("store-2"));
+        });
+    }
 
-            assertThat(story.scene.cluster.objects.names("")).containsAll(objects);
-            assertThat(story.scene.front.life.troubles().lasting())
-                    .anyMatch(trouble -> trouble.error().contains("Put them back"));
-            story.nodes.configured = stores(1, 3);
-            story.nodes.restart("store-1");
-            story.restartMachines();
-            story.awaitOneList();
+    @Test
+    void oneOfThreeIsReplacedOnlyOnceAnotherJoins() {
+        inSomeOrders(3, story -> {
+            story.destroy("store-1");
+            story.fleet.pass(2 * Fleet.REPLACE_AFTER_MILLIS);
+            assertThat(story.fleet.listed()).isEqualTo(stores(1, 3));
+
+            story.change(stores(2, 4), () -> story.fleet.add("store-4"));
+        });
+    }
+
+    @Test
+    void writerThatWasCutOffWithAReplacedStoreSavesNothingUnderTheOldList() {
+        inSomeOrders(4, story -> {
+            story.fleet.cutOff("store-1", "commit-1");
+            story.awaitList(stores(2, 4));
+
+            // It reaches the store nodes again before it hears from the map.
+            story.fleet.stores.cutOff.clear();
+            assertThat(story.putThrough("commit-1")).isEmpty();
+            story.fleet.cutOff("store-1", "commit-1");
+            story.fleet.heal();
+            story.awaitList(stores(1, 4));
+            assertThat(story.putThrough("commit-1")).isNotEmpty();
+        });
+    }
+
+    @Test
+    void needlessReplacementWaitsForTheNodeIfAnotherLosesItsDisk() {
+        inSomeOrders(4, story -> {
+            List<String> saved = story.putThrough("commit-1");
+            story.fleet.cutOff("store-1");
+            story.destroy("store-2");
+            story.fleet.start("store-2");
+            story.fleet.pass(3 * Fleet.REPLACE_AFTER_MILLIS);
+            assertThat(story.fleet.listed()).isEqualTo(stores(2, 4));
+            assertThat(story.fleet.membership().stores().former()).isNotEmpty();
+
+            story.fleet.heal();
+            story.awaitList(stores(1, 4));
+            story.assertReplicated(saved);
+        });
+    }
+
+    @Test
+    void twoStoresThatMayHoldAnObjectAloneAreNotBothGivenUp() {
+        inSomeOrders(5, story -> {
+            story.fleet.crash("store-1", "store-2");
+            story.fleet.request(new Requests.Remove("store-1", true, true));
+            Scene.assertRefused(
+                    ErrorCode.CONFLICT, () -> story.fleet.request(new Requests.Remove("store-2", true, true)));
+            story.fleet.request(new Requests.Remove("store-2", false, true));
+            story.fleet.pass(2 * Fleet.REPLACE_AFTER_MILLIS);
+            assertThat(story.fleet.membership().stores().ids()).containsAll(stores(1, 5));
+
+            story.fleet.start("store-2");
+            story.awaitList(stores(3, 5));
         });
     }
 
@@ -81,22 +134,29 @@ class ChangingStoresTest {
     void onceZonesAreAddedALostZoneCostsNoObjectNoEditAndNoCleaning() {
         inSomeOrders(6, story -> {
             story.work();
-            story.nodes.configured = IntStream.rangeClosed(1, 6)
-                    .mapToObj(n -> StoreNodes.entry("store-" + n, "zone-" + n % 3))
-                    .toList();
-            stores(1, 6).forEach(story.nodes::restart);
-            story.restartMachines();
-            story.awaitOneList();
+            for (int number = 1; number <= 6; number++) {
+                Machine store = story.fleet.keepers.get("store-" + number);
+                store.member = new Member(store.id, List.of(Role.STORE), "zone-" + number % 3);
+                story.restart(List.of(store));
+            }
+            story.fleet.await(
+                    "all have zones",
+                    () -> story.fleet.membership().stores().list().stream()
+                            .allMatch(entry -> entry.contains(StoreNodes.IN_ZONE)));
+            story.awaitList(stores(1, 6));
             for (int zone = 1; zone <= 3; zone++) {
-                List<String> lost = List.of("store-" + zone, "store-" + (zone + 3));
-                lost.forEach(story.nodes::stop);
+                story.fleet.cutOff("store-" + zone, "store-" + (zone + 3));
                 story.scene.replace("", Scene.file(40, "zone" + zone));
                 IntStream.range(0, 10).forEach(row -> story.scene.put("k" + row, "a=edited"));
                 story.checkRows();
                 story.scene.outside.sleep(2 * Troubles.LASTING_MILLIS);
                 assertThat(story.scene.front.life.troubles().lasting()).isEmpty();
-                lost.forEach(story.nodes::resume);
+                story.fleet.heal();
+                story.fleet.pass(5000);
             }
+            story.destroy("store-1");
+            story.destroy("store-4");
+            story.awaitList(List.of("store-2", "store-3", "store-5", "store-6"));
         });
     }
 
@@ -109,7 +169,7 @@ class ChangingStoresTest {
             int skipped = order;
             Scene.large(scene -> {
                 IntStream.range(0, skipped).forEach(_ -> scene.cluster.world.dice.any());
-                Story story = new Story(scene, stores(1, count), skipped);
+                Story story = new Story(scene, stores(1, count));
                 script.accept(story);
                 story.checkRows();
             });
@@ -118,55 +178,62 @@ class ChangingStoresTest {
 
     private static final class Story {
         final Scene scene;
-        final FakeStoreNodes nodes;
-        private final int order;
+        final Fleet fleet;
         private int edits;
+        private int probes;
+        private boolean stopsAtEachStep;
 
-        Story(Scene scene, List<String> first, int order) {
-            this.order = order;
+        Story(Scene scene, List<String> first) {
             this.scene = scene;
-            nodes = new FakeStoreNodes(scene.cluster.world, first);
-            scene.cluster.storeNodes = nodes;
-            restartMachines();
+            fleet = new Fleet(
+                    scene,
+                    new Policy(0, Fleet.REPLACE_AFTER_MILLIS),
+                    Stream.concat(Stream.of("pointer-1", "pointer-2", "pointer-3"), first.stream())
+                            .toList());
+            scene.cluster.pointers.watch(changes -> fleet.isLeaderless |= stopsAtEachStep
+                    && changes.stream().anyMatch(change -> change.key().equals(Membership.FAMILY.prefix())));
             scene.replace("", Scene.file(20, "1"));
         }
 
-        void changeTo(List<String> next) {
-            List<String> before = nodes.configured;
-            nodes.configured = next;
-            next.stream().filter(id -> !before.contains(id)).forEach(nodes::restart);
-            List<Runnable> steps = new ArrayList<>();
-            before.stream().filter(next::contains).forEach(id -> steps.add(() -> nodes.restart(id)));
-            // The worst start has the cleaner on the longer list, and the edits on the shorter.
-            Role first = next.size() > before.size() ? Role.BUILD : Role.COMMIT;
-            Stream.of(Role.BUILD, Role.COMMIT, Role.SERVE)
-                    .filter(role -> role != first || order > 0)
-                    .forEach(role -> steps.add(() -> restart(scene.cluster.with(role))));
-            if (order == 0) {
-                restart(scene.cluster.with(first));
-            }
-            stopEachStore();
-            for (Runnable step : scene.cluster.world.dice.shuffled(steps)) {
-                step.run();
-                stopEachStore();
-            }
-            before.stream().filter(id -> !next.contains(id)).forEach(nodes::stop);
-            stopEachStore();
-            awaitOneList();
+        void removeTheFirst(int count) {
+            change(stores(2, count), () -> fleet.request(new Requests.Remove("store-1", false, true)));
+            fleet.await("it is retired", () -> fleet.membership().retired().contains("store-1"));
+            destroy("store-1");
             stopEachStore();
         }
 
+        void change(List<String> goal, Runnable cause) {
+            List<String> saved = new ArrayList<>(putThrough("commit-1"));
+            stopsAtEachStep = true;
+            cause.run();
+            while (!hasList(goal)) {
+                fleet.await("the next step", () -> fleet.isLeaderless);
+                if (fleet.listed().equals(goal)
+                        && fleet.membership().stores().former().isEmpty()) {
+                    assertReplicated(saved);
+                }
+                restart(scene.cluster.with(scene.cluster.world.dice.oneOf(Role.BUILD, Role.COMMIT, Role.SERVE)));
+                stopEachStore();
+                fleet.term++;
+                fleet.isLeaderless = false;
+            }
+            stopsAtEachStep = false;
+        }
+
         void stopEachStore() {
-            for (String id : nodes.running()) {
+            List<String> running = fleet.membership().stores().ids().stream()
+                    .filter(id -> fleet.keepers.get(id).life.isAlive())
+                    .toList();
+            for (String id : running) {
                 // Two packs of one claim that share no node, or with two nodes, of which only the first is on both.
                 edit();
-                if (nodes.running().size() <= 2) {
-                    nodes.repair();
+                if (running.size() <= 2) {
+                    fleet.stores.repair();
                 }
                 edit();
-                nodes.stop(id);
+                fleet.stores.cutOff.add(id);
                 work();
-                nodes.resume(id);
+                fleet.stores.cutOff.remove(id);
             }
         }
 
@@ -176,34 +243,53 @@ class ChangingStoresTest {
             scene.outside.sleep(3 * scene.cluster.settings.cleaningMillis());
         }
 
-        void awaitOneList() {
-            scene.cluster.within(10_000, "the old list is struck", () -> {
-                nodes.repair();
-                return scene.cluster
-                        .pointers
-                        .get(StoreLists.FAMILY, "")
-                        .otherThan(nodes.configured)
-                        .isEmpty();
-            });
+        void destroy(String id) {
+            fleet.crash(id);
+            fleet.stores.loseDisk(id);
         }
 
-        void restartMachines() {
-            restart(scene.cluster.machines);
+        void awaitList(List<String> ids) {
+            fleet.await("the only list is " + ids, () -> hasList(ids));
+        }
+
+        /** Puts objects that no cleaner knows, and returns those that were saved. */
+        List<String> putThrough(String writer) {
+            ObjectStore store = scene.cluster.machine(writer).engine.node().store();
+            List<String> saved = new ArrayList<>();
+            for (int count = 0; count < 30; count++) {
+                String name = "probe/" + probes++;
+                if (scene.outside.await(store.put(name, new byte[1], ObjectStore.Lane.PROMPT)
+                        .handle((_, failure) -> failure == null))) {
+                    saved.add(name);
+                }
+            }
+            return saved;
+        }
+
+        void assertReplicated(List<String> names) {
+            List<String> list = fleet.membership().stores().list();
+            assertThat(names)
+                    .allSatisfy(name -> assertThat(fleet.stores.replicas(name, list))
+                            .isEqualTo(Math.min(StoreNodes.MAX_REPLICAS, list.size())));
         }
 
         void checkRows() {
-            restartMachines();
+            restart(scene.cluster.machines);
             scene.put("last", "a=1");
             assertThat(scene.rows()).hasSameSizeAs(scene.ledger.now().rows().keySet());
             scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
         }
 
-        private void restart(List<Machine> machines) {
+        void restart(List<Machine> machines) {
             for (Machine machine : machines) {
                 machine.crash();
                 machine.start();
             }
             scene.outside.sleep(1500);
+        }
+
+        private boolean hasList(List<String> ids) {
+            return fleet.listed().equals(ids) && fleet.membership().stores().isSettled();
         }
 
         private void edit() {

@@ -35,6 +35,9 @@ final class Cluster {
     /** Null while the store is one whole, like a bucket. Nodes take it in when they start. */
     FakeStoreNodes storeNodes;
 
+    /** Null unless the members are in the map, with pointer and store nodes among them. */
+    Fleet fleet;
+
     /** Returns once all nodes are ready. */
     Cluster(Life outside, Settings settings, int rowsPerChunk) {
         this.outside = outside;
@@ -54,6 +57,9 @@ final class Cluster {
             if (machine.id.equals(id)) {
                 return machine;
             }
+        }
+        if (fleet != null && fleet.keepers.containsKey(id)) {
+            return fleet.keepers.get(id);
         }
         throw new AssertionError("there is no node " + id);
     }

@@ -1,11 +1,12 @@
 package almanac.engine.simulation;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.cluster.Zones;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,80 +18,99 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Store nodes in front of {@link FakeObjects}, which keeps the bytes while these say who has them. They are as unkind as
- * real ones can be: a put reaches a bare majority, and the rest follows only at a restart or when the script says so.
+ * Store nodes in front of {@link FakeObjects}, which keeps the bytes while these say who has them. Each is in the epoch that
+ * its machine has heard of. They are as unkind as real ones can be: a put reaches a bare majority, and the rest follows
+ * only when the script says so.
  */
 final class FakeStoreNodes {
     private static final class Store {
         final Set<String> objects = new TreeSet<>();
-        List<String> list = List.of();
-        boolean up;
-        boolean ready;
+        Machine machine;
+        boolean reconciled;
+        List<String> levelList = List.of();
         long levelAsOfMillis;
-    }
 
-    /** What cluster.json says. A process takes it in when it starts. */
-    List<String> configured;
+        boolean isUp() {
+            return machine.life.isAlive()
+                    && !machine.life.isPaused()
+                    && machine.engine.node().catalog().hasSynced();
+        }
+    }
 
     private final World world;
     private final Map<String, Store> stores = new TreeMap<>();
+    /** Machines that reach only each other. */
+    final Set<String> cutOff = new TreeSet<>();
 
-    FakeStoreNodes(World world, List<String> configured) {
+    FakeStoreNodes(World world) {
         this.world = world;
-        this.configured = configured;
-        idsIn(configured).forEach(this::restart);
     }
 
-    void restart(String id) {
-        Store store = stores.computeIfAbsent(id, _ -> new Store());
-        store.list = configured;
-        store.ready = false;
-        resume(id);
-    }
-
-    void stop(String id) {
-        stores.get(id).up = false;
-    }
-
-    /** The same process goes on. */
-    void resume(String id) {
-        stores.get(id).up = true;
-        stores.forEach((other, store) -> {
-            if (!store.ready) {
-                catchUp(other, store);
-            }
-        });
+    void started(Machine machine) {
+        Store store = stores.computeIfAbsent(machine.id, _ -> new Store());
+        store.machine = machine;
+        store.reconciled = false;
+        store.levelList = List.of();
     }
 
     void loseDisk(String id) {
         stores.get(id).objects.clear();
     }
 
-    List<String> running() {
-        return stores.keySet().stream().filter(this::isUp).toList();
-    }
-
+    /** Each node copies its share from those that it reaches, and drops what has all its replicas elsewhere. */
     void repair() {
         stores.forEach(this::catchUp);
     }
 
-    ObjectStore portOver(ObjectStore bytes) {
-        return new Port(bytes, configured);
+    /** How many of its holders under that list have the object. */
+    long replicas(String name, List<String> list) {
+        return holders(list, name).stream()
+                .filter(id -> stores.get(id).objects.contains(name))
+                .count();
+    }
+
+    ObjectStore portOver(ObjectStore bytes, Machine machine) {
+        return new Port(bytes, machine);
     }
 
     private void catchUp(String id, Store store) {
-        if (store.up && idsIn(store.list).stream().allMatch(this::isUp)) {
-            idsIn(store.list).stream()
-                    .flatMap(peer -> List.copyOf(stores.get(peer).objects).stream())
-                    .filter(name -> holders(store.list, name).contains(id))
-                    .forEach(store.objects::add);
-            store.ready = true;
+        if (!store.isUp()) {
+            return;
+        }
+        StoreEpoch epoch = epochOf(store.machine);
+        boolean reachesItsPeers = epoch.lists().stream()
+                .map(StoreEpoch::idsIn)
+                .filter(ids -> ids.contains(id))
+                .flatMap(List::stream)
+                .allMatch(peer -> reaches(id, peer) || epoch.lost().contains(peer));
+        List<List<String>> shares = store.reconciled ? List.of(epoch.list()) : epoch.lists();
+        epoch.ids().stream()
+                .filter(peer -> reaches(id, peer))
+                .flatMap(peer -> List.copyOf(stores.get(peer).objects).stream())
+                .filter(name ->
+                        shares.stream().anyMatch(list -> holders(list, name).contains(id)))
+                .forEach(store.objects::add);
+        store.reconciled |= reachesItsPeers;
+        if (store.reconciled && epoch.sources().stream().allMatch(peer -> reaches(id, peer))) {
+            store.levelList = epoch.list();
             store.levelAsOfMillis = world.nowMillis();
+        }
+        if (epoch.isSettled() && epoch.ids().contains(id)) {
+            store.objects.removeIf(name -> holders(epoch.list(), name).stream()
+                    .allMatch(holder -> !holder.equals(id)
+                            && reaches(id, holder)
+                            && stores.get(holder).objects.contains(name)));
         }
     }
 
-    private boolean isUp(String id) {
-        return stores.containsKey(id) && stores.get(id).up;
+    private boolean reaches(String from, String store) {
+        return stores.containsKey(store) && stores.get(store).isUp() && cutOff.contains(from) == cutOff.contains(store);
+    }
+
+    /** Until it has a map, a node knows only a seed. */
+    private static StoreEpoch epochOf(Machine machine) {
+        Membership members = Membership.of(machine.engine.node().catalog());
+        return members == null ? StoreEpoch.first(0, List.of("store-1"), List.of()) : members.stores();
     }
 
     private static List<String> holders(List<String> list, String name) {
@@ -104,33 +124,27 @@ final class FakeStoreNodes {
                 .toList();
     }
 
-    private static List<String> idsIn(List<String> list) {
-        return list.stream().map(StoreNodes::idOf).toList();
-    }
-
     private final class Port implements ObjectStore, StoreNodes {
         private final ObjectStore bytes;
-        private final List<String> list;
-        private OtherLists others = OtherLists.NONE;
+        private final Machine machine;
 
-        Port(ObjectStore bytes, List<String> list) {
+        Port(ObjectStore bytes, Machine machine) {
             this.bytes = bytes;
-            this.list = list;
+            this.machine = machine;
         }
 
         @Override
         public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
-            return others.putsMayStart()
-                    .thenCompose(_ -> bytes.put(name, content, lane))
-                    .thenRun(() -> {
-                        int majority = StoreNodes.majority(list.size());
-                        List<String> savedAt = world.dice.shuffled(holders(list, name)).stream()
-                                .filter(FakeStoreNodes.this::isUp)
-                                .limit(majority)
-                                .toList();
-                        savedAt.forEach(id -> stores.get(id).objects.add(name));
-                        require(savedAt.size() == majority);
-                    });
+            return bytes.put(name, content, lane).thenRun(() -> {
+                List<String> list = epochOf(machine).list();
+                int majority = StoreNodes.majority(list.size());
+                List<String> savedAt = world.dice.shuffled(holders(list, name)).stream()
+                        .filter(this::heeds)
+                        .limit(majority)
+                        .toList();
+                savedAt.forEach(id -> stores.get(id).objects.add(name));
+                require(savedAt.size() == majority);
+            });
         }
 
         @Override
@@ -172,23 +186,16 @@ final class FakeStoreNodes {
         }
 
         @Override
-        public List<String> ids() {
-            return list;
-        }
-
-        @Override
-        public void heed(OtherLists lists) {
-            others = lists;
-        }
-
-        @Override
-        public CompletableFuture<Long> repairLagMillis() {
-            return CompletableFuture.completedFuture(list).thenApply(ids -> {
-                require(ready().equals(new HashSet<>(idsIn(ids)))
-                        && idsIn(ids).stream()
-                                .allMatch(id -> stores.get(id).list.equals(ids)));
-                return idsIn(ids).stream()
-                        .mapToLong(id -> world.nowMillis() - stores.get(id).levelAsOfMillis)
+        public CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
+            return CompletableFuture.completedFuture(epoch.sources()).thenApply(ids -> {
+                require(ids.stream()
+                        .allMatch(id -> reaches(machine.id, id)
+                                && epochOf(stores.get(id).machine).fence() == epoch.number()));
+                return ids.stream()
+                        .map(stores::get)
+                        .mapToLong(store -> store.levelList.equals(epoch.list())
+                                ? world.nowMillis() - store.levelAsOfMillis
+                                : Long.MAX_VALUE)
                         .max()
                         .orElseThrow();
             });
@@ -203,18 +210,22 @@ final class FakeStoreNodes {
         }
 
         private boolean isAtHand(String name) {
-            return idsIn(list).stream()
-                    .anyMatch(id -> isUp(id) && stores.get(id).objects.contains(name));
+            return epochOf(machine).ids().stream()
+                    .anyMatch(id ->
+                            reaches(machine.id, id) && stores.get(id).objects.contains(name));
         }
 
         private boolean isCovered() {
-            return StoreNodes.covers(ready(), list) && others.areCoveredBy(ready());
+            StoreEpoch epoch = epochOf(machine);
+            return epoch.isCoveredBy(epoch.ids().stream()
+                    .filter(id -> heeds(id) && stores.get(id).reconciled)
+                    .collect(Collectors.toSet()));
         }
 
-        private Set<String> ready() {
-            return idsIn(list).stream()
-                    .filter(id -> isUp(id) && stores.get(id).ready)
-                    .collect(Collectors.toSet());
+        private boolean heeds(String id) {
+            return reaches(machine.id, id)
+                    && epochOf(stores.get(id).machine).fence()
+                            <= epochOf(machine).number();
         }
 
         private static void require(boolean enoughNodes) {

@@ -23,6 +23,9 @@ final class Machine {
 
     final String id;
     final Role role;
+    /** As its own cluster.json has it. */
+    Member member;
+
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
     /** A process takes it in when it starts. */
@@ -41,6 +44,7 @@ final class Machine {
 
     Machine(Cluster cluster, Member member) {
         this.cluster = cluster;
+        this.member = member;
         this.id = member.id();
         this.role = member.roles().getFirst();
     }
@@ -49,7 +53,7 @@ final class Machine {
         cluster.world.note(id, "starts");
         Life started = new Life(cluster.world, id);
         ObjectStore bytes = cluster.objects.portOf(started);
-        ObjectStore store = cluster.storeNodes == null ? bytes : cluster.storeNodes.portOver(bytes);
+        ObjectStore store = cluster.storeNodes == null ? bytes : cluster.storeNodes.portOver(bytes, this);
         Peers peers = (to, message, timeoutMillis) -> send(started, cluster.machine(to), message, timeoutMillis);
         Node node = Node.of(
                 id,
@@ -64,6 +68,9 @@ final class Machine {
         disk.memory.bytes = fileMemoryBytes;
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
         engine = new Engine(node, "admin", budgetBytes, parser, disk);
+        if (cluster.fleet != null) {
+            cluster.fleet.enrol(this, node);
+        }
         engine.start();
     }
 

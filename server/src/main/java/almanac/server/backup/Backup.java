@@ -11,10 +11,11 @@ import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.LastBackup;
+import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
-import almanac.engine.catalog.StoreLists;
+import almanac.engine.catalog.Restarting;
 import almanac.engine.clean.Sweep;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Part;
@@ -36,7 +37,6 @@ import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
-import almanac.server.store.Leavers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,7 +54,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -81,8 +80,8 @@ public final class Backup {
             Erasure.FAMILY,
             LastBackup.FAMILY,
             Draining.FAMILY,
-            StoreLists.FAMILY,
-            Leavers.FAMILY,
+            Membership.FAMILY,
+            Restarting.FAMILY,
             FolderTag.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,
@@ -112,15 +111,12 @@ public final class Backup {
     private final StoredFiles files;
     private final Tally tally;
     private final CleanerHold hold;
-    /** Whether this command searches the very store nodes that the cluster uses. */
-    private final BooleanSupplier knowsTheStores;
 
     private final Set<String> damaged = new ConcurrentSkipListSet<>();
 
-    private Backup(
-            BackupFolder folder, ObjectStore store, Tally tally, CleanerHold hold, BooleanSupplier knowsTheStores) {
+    private Backup(BackupFolder folder, ObjectStore store, Tally tally, CleanerHold hold) {
         this.hold = hold;
-        this.knowsTheStores = knowsTheStores;
+
         this.folder = folder;
         this.store = store;
         this.files = new StoredFiles(store);
@@ -140,6 +136,7 @@ public final class Backup {
                 CleanerHold hold = new CleanerHold(map)) {
             long startMillis = System.currentTimeMillis();
             OperatorMap.Records records = map.read();
+            map.followMembers(store::learn);
             Shelf shelf = Shelf.of(folder);
             Lineage lineage = Lineage.of(
                     records.of(Identity.FAMILY).get(""),
@@ -155,8 +152,7 @@ public final class Backup {
                     lineage = lineage.after(entry.lineage());
                 }
             }
-            BooleanSupplier knowsTheStores = () -> usesOnly(cluster, records) && usesOnly(cluster, map.read());
-            Result result = new Backup(folder, store, tally, hold, knowsTheStores).write(cluster, records, lineage);
+            Result result = new Backup(folder, store, tally, hold).write(cluster, records, lineage);
             if (!result.damaged().isEmpty()) {
                 return result;
             }
@@ -172,11 +168,6 @@ public final class Backup {
                     .filter(file -> !earlier.contains(file))
                     .toList());
         }
-    }
-
-    private static boolean usesOnly(ClusterConfig cluster, OperatorMap.Records records) {
-        return records.of(StoreLists.FAMILY).values().stream()
-                .allMatch(lists -> lists.otherThan(cluster.storeList()).isEmpty());
     }
 
     /** Those that are neither among the first {@code kept}, nor among as many that hold every table. */
@@ -247,11 +238,6 @@ public final class Backup {
             if (!hold.isUnbroken()) {
                 throw new BackupException("the store no longer has a file of " + table + " (" + e.getMessage()
                         + "), and the backup was paused or cut off for long enough to explain that. Run it again");
-            }
-            if (!knowsTheStores.getAsBoolean()) {
-                throw new BackupException(
-                        "a file of " + table + " may lie on other store nodes than those of this"
-                                + " cluster.json. Copy the current cluster.json here, or finish the change of the stores, and run it again");
             }
             damaged.add(table);
             return Optional.empty();

@@ -188,6 +188,11 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     @Override
+    public void learn(ClusterConfig cluster) {
+        plain().learn(cluster);
+    }
+
+    @Override
     public @Nullable StoreNodes nodes() {
         return store.nodes();
     }

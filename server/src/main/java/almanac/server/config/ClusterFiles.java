@@ -1,5 +1,7 @@
 package almanac.server.config;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -59,8 +60,9 @@ public final class ClusterFiles {
         return create(dir, nodes, settings);
     }
 
-    /** A node to add to a cluster. It takes no id whose folder is left from a node that was removed. */
-    public static NodeConfig next(ClusterConfig cluster, Member member, Set<String> retired) {
+    /** A node to add to the members, with an id that was never used. Its ports follow those of its host unless one is given. */
+    public static NodeConfig next(ClusterConfig cluster, Member member, @Nullable Integer firstPort) {
+        List<String> retired = requireNonNull(cluster.membership()).retired();
         String id = IntStream.iterate(1, number -> number + 1)
                 .mapToObj(number -> member.kind() + "-" + number)
                 .filter(name ->
@@ -69,9 +71,19 @@ public final class ClusterFiles {
                         && Files.notExists(cluster.folder().resolve(name)))
                 .findFirst()
                 .orElseThrow();
-        return Ports.after(cluster.nodes(), member.host())
-                .assign(id, member.roles(), id)
-                .in(member.zone(), null);
+        Ports ports =
+                firstPort == null ? Ports.after(cluster.nodes(), member.host()) : new Ports(member.host(), firstPort);
+        NodeConfig next = ports.assign(id, member.roles(), id).in(member.zone(), null);
+        for (NodeConfig other : cluster.nodes()) {
+            // It would answer for the other too, and one disk would count as two replicas.
+            if (other.host().equals(next.host())
+                    && Ports.of(other).anyMatch(Ports.of(next).toList()::contains)) {
+                throw new ClusterException(
+                        "%s is a member with those ports on %s. Start that node instead, with an empty folder if need be, or choose other ports"
+                                .formatted(other.id(), other.host()));
+            }
+        }
+        return next;
     }
 
     public static ClusterConfig create(Path dir, List<NodeConfig> nodes, Map<String, String> settings)

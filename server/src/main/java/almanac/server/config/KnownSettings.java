@@ -85,6 +85,16 @@ public final class KnownSettings {
                     "How fast a node deletes large files, since freeing gigabytes at once can stall a virtual machine."
                             + " It goes faster when room is short. 0 deletes at once."),
             new Setting(
+                    "pointer_voters",
+                    number(1, 9),
+                    "The largest odd number up to 5",
+                    "How many of the pointer nodes vote. The others are spares."),
+            new Setting(
+                    "replace_after_seconds",
+                    number(0, 366 * 86_400),
+                    "600",
+                    "A pointer or store node that is away for so long is replaced. 0 leaves that to a person."),
+            new Setting(
                     "pointer_election_millis",
                     number(10, 60_000),
                     "300",

@@ -1,5 +1,6 @@
 package almanac.server.config;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.cluster.Member;
 import almanac.engine.core.Role;
 import java.net.URI;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * between nodes. Serving nodes have {@code respPort}, store nodes {@code storePort} and {@code bulkPort}, and pointer
  * nodes {@code pointerPort} and {@code raftPort}.
  *
+ * @param dir its folder, or nothing for a seed: a node that is started from another cluster.json
  * @param zone nodes of one zone may fail together, so replicas are spread over zones
  * @param listen the address to bind, where that isn't the url's host
  */
@@ -88,5 +90,25 @@ public record NodeConfig(
     /** Such a node mirrors only the tables that it holds. */
     public boolean onlyServes() {
         return Member.onlyServes(roles);
+    }
+
+    public boolean runsElsewhere() {
+        return dir.isEmpty();
+    }
+
+    /** As the map has it, without what matters only on its own machine. Each node's settings say whether to use TLS. */
+    public Membership.Entry entry() {
+        URI plain = URI.create("http:" + url.getRawSchemeSpecificPart());
+        NodeConfig seed =
+                new NodeConfig(id, roles, plain, "", respPort, storePort, bulkPort, pointerPort, raftPort, zone, null);
+        return new Membership.Entry(member(), ClusterConfig.JSON.writeValueAsString(seed), Membership.State.STAYING);
+    }
+
+    public Member member() {
+        return new Member(id, roles, zoneOrNone());
+    }
+
+    public static NodeConfig of(Membership.Entry entry) {
+        return ClusterConfig.JSON.readValue(entry.address(), NodeConfig.class);
     }
 }

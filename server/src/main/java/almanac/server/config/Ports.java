@@ -27,12 +27,16 @@ public final class Ports {
         if (first < 1 || first > 65_535) {
             throw new ClusterException("the first port must be from 1 to 65535, not " + first);
         }
-        if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]")) {
-            throw new ClusterException("'" + host + "' is not a host. Give a name or an address, with no port");
-        }
+        requireHost(host);
         this.host = host;
         this.first = first;
         this.next = first;
+    }
+
+    static void requireHost(String host) {
+        if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*|\\[[0-9A-Fa-f:.]+]")) {
+            throw new ClusterException("'" + host + "' is not a host. Give a name or an address, with no port");
+        }
     }
 
     public NodeConfig assign(String id, List<Role> roles, String dir) {

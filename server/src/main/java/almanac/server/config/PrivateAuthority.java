@@ -18,6 +18,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.Optional;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -104,7 +105,7 @@ public final class PrivateAuthority {
             Files.deleteIfExists(TlsFiles.of(cluster, node.host()).certificate());
         }
         Files.delete(authority.certificateFile);
-        issueMissing(cluster);
+        issueMissing(cluster, cluster.ownHosts());
         return true;
     }
 
@@ -121,16 +122,16 @@ public final class PrivateAuthority {
     }
 
     /** Makes the authority if there is none. Where its key is at hand, gives a certificate to each host that has none. */
-    static void issueMissing(ClusterConfig cluster) throws IOException {
+    static void issueMissing(ClusterConfig cluster, List<String> hosts) throws IOException {
         PrivateAuthority authority = new PrivateAuthority(cluster);
         try {
             if (Files.notExists(authority.certificateFile)) {
                 authority.create();
             }
-            for (NodeConfig node : cluster.nodes()) {
-                TlsFiles files = TlsFiles.of(cluster, node.host());
+            for (String host : hosts) {
+                TlsFiles files = TlsFiles.of(cluster, host);
                 if (Files.notExists(files.certificate()) && Files.exists(authority.keyFile())) {
-                    authority.issue(node.host(), files);
+                    authority.issue(host, files);
                 }
             }
         } catch (GeneralSecurityException | OperatorCreationException e) {

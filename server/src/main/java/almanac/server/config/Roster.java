@@ -2,11 +2,14 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.cluster.Member;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.port.PointerStore;
 import almanac.engine.port.Troubles;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,17 +23,24 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /**
- * A running node's view of cluster.json and the secrets, which it reads again every second. Nodes come and go at once, except
- * those that store. All else takes a restart. Any thread.
+ * A running node's view of the cluster: the map's members over its own cluster.json and the secrets, which it reads again
+ * every second. It keeps the members in its folder too, to find them at its next start. Any thread.
  */
 public final class Roster implements AutoCloseable {
+    public static final String RETIRED =
+            "This node was removed from the cluster. Stop it. To use its machine again, add a new node";
+
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
     private final ClusterConfig atStart;
     private final String self;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("roster").daemon().factory());
+    private volatile ClusterConfig file;
     private volatile ClusterConfig current;
+    private volatile @Nullable Membership glimpsed;
+    private @Nullable Membership saved;
+    private Consumer<ClusterConfig> listener = _ -> {};
     private volatile @Nullable Secrets secrets;
     private volatile boolean hasNewSecret;
     private final Map<String, String> urls = new ConcurrentHashMap<>();
@@ -38,14 +48,64 @@ public final class Roster implements AutoCloseable {
     public Roster(ClusterConfig atStart, String self) {
         this.atStart = atStart;
         this.self = self;
-        this.current = atStart;
-        noteUrls(atStart);
+        this.file = atStart;
+        this.saved = SavedMembers.of(atStart, atStart.node(self)).read();
+        this.current = atStart.under(saved);
+        noteUrls(atStart.beside(saved));
     }
 
-    public static List<Member> members(ClusterConfig cluster) {
-        return cluster.nodes().stream()
-                .map(node -> new Member(node.id(), node.roles(), node.zoneOrNone()))
-                .toList();
+    /** The members, with this node as it has started. */
+    public List<Member> members() {
+        Map<String, Member> members = new LinkedHashMap<>();
+        current.nodes().forEach(node -> members.put(node.id(), node.member()));
+        members.put(self, atStart.node(self).member());
+        return List.copyOf(members.values());
+    }
+
+    public ClusterConfig file() {
+        return file;
+    }
+
+    /** The members and the seeds. */
+    public ClusterConfig contacts() {
+        return file.beside(current.membership());
+    }
+
+    /** A map that has yet to be checked says who must vouch for it, unless this node knows later members. */
+    public void glimpse(PointerStore.Changes map) {
+        glimpsed = Membership.of(map);
+    }
+
+    /** The members and the seeds, for the check of a map. */
+    public ClusterConfig witnesses() {
+        Membership known = current.membership();
+        Membership offered = glimpsed;
+        return file.beside(known == null || (offered != null && offered.epoch() > known.epoch()) ? offered : known);
+    }
+
+    public boolean isRetired() {
+        Membership members = current.membership();
+        return members != null && members.retired().contains(self);
+    }
+
+    /** Takes in the members of a map that has been checked. It doesn't block. */
+    public synchronized void learn(Membership members) {
+        glimpsed = null;
+        show(file.under(members));
+    }
+
+    private void show(ClusterConfig next) {
+        noteUrls(next);
+        current = next;
+        listener.accept(next);
+    }
+
+    private void save() {
+        Membership members = current.membership();
+        if (members != null && !members.equals(saved)) {
+            SavedMembers.of(atStart, atStart.node(self)).write(members);
+            saved = members;
+        }
     }
 
     public ClusterConfig atStart() {
@@ -56,7 +116,7 @@ public final class Roster implements AutoCloseable {
         return current;
     }
 
-    /** For any node that the file has listed since the start. */
+    /** For any node that has been a member since the start. */
     public String urlOf(String id) {
         return requireNonNull(urls.get(id));
     }
@@ -67,18 +127,21 @@ public final class Roster implements AutoCloseable {
 
     /** Whether the file has changed in a way that this node takes in only when it starts. */
     public boolean needsRestart() {
-        ClusterConfig now = current;
+        ClusterConfig now = file;
         return !now.settings().equals(atStart.settings())
                 // A pointer node's Raft calls carry the secret that it started with.
                 || (hasNewSecret && now.node(self).has(Role.POINTER))
-                || !now.node(self).equals(atStart.node(self))
-                || !now.with(Role.STORE).equals(atStart.with(Role.STORE));
+                || !now.node(self).equals(atStart.node(self));
     }
 
-    /** The listener is told of each change before {@link #current} shows it. */
-    public void follow(Troubles troubles, Consumer<ClusterConfig> listener) {
-        var _ = thread.scheduleWithFixedDelay(
-                () -> troubles.attempt("read cluster.json", () -> reread(listener)), 1, 1, TimeUnit.SECONDS);
+    /** The listener is told of each change of {@link #current}, and must not block. */
+    public synchronized void follow(Troubles troubles, Consumer<ClusterConfig> listener) {
+        this.listener = listener;
+        Runnable round = () -> {
+            troubles.attempt("read cluster.json", this::reread);
+            troubles.attempt("save the members", this::save);
+        };
+        var _ = thread.scheduleWithFixedDelay(round, 1, 1, TimeUnit.SECONDS);
     }
 
     /** The listener is told at once, and of each change before {@link #secretsDigest} shows it. */
@@ -115,14 +178,14 @@ public final class Roster implements AutoCloseable {
         }
     }
 
-    /** A node that was taken out of the file keeps its last view, and finishes its work. */
-    private void reread(Consumer<ClusterConfig> listener) {
+    /** A node that was taken out of the file keeps the last one. */
+    private void reread() {
         ClusterConfig read = readUsable();
-        if (!read.equals(current)
-                && read.nodes().stream().anyMatch(node -> node.id().equals(self))) {
-            noteUrls(read);
-            listener.accept(read);
-            current = read;
+        if (!read.equals(file) && !read.named(List.of(self)).isEmpty()) {
+            synchronized (this) {
+                file = read;
+                show(read.under(current.membership()));
+            }
             LOG.info("cluster.json has changed{}", needsRestart() ? "; restart this node to apply all of it" : "");
         }
     }
@@ -130,7 +193,7 @@ public final class Roster implements AutoCloseable {
     private ClusterConfig readUsable() {
         try {
             ClusterConfig read = ClusterConfig.read(atStart.folder().resolve(ClusterConfig.FILE));
-            read.requireEveryRole();
+
             if (read.usesTls() != atStart.usesTls()) {
                 throw new IllegalArgumentException("turning TLS on or off takes a stop of all nodes");
             }

@@ -33,6 +33,11 @@ public record SecretFile(Path path) {
                 .toList();
     }
 
+    /** For a machine that joins. */
+    public void set(String secret) throws IOException {
+        write(path, secret);
+    }
+
     public Path rotationPath() {
         return path.resolveSibling(path.getFileName() + ".rotating");
     }

@@ -4,15 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.node.Node;
+import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.store.Leavers;
+import almanac.server.config.Roster;
 import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +36,7 @@ public final class Admission {
     private final Path folder;
     private final Witness witness;
     private final StoreNodeMarks store;
+    private final Roster roster;
     /** For a folder without a tag. */
     private final FolderTag freshTag = FolderTag.random();
 
@@ -40,7 +45,9 @@ public final class Admission {
     private volatile boolean enrolled;
     private volatile @Nullable String refusal;
 
-    public Admission(String self, Path folder, Witness witness, StoreNodeMarks store) throws IOException {
+    public Admission(String self, Path folder, Witness witness, StoreNodeMarks store, Roster roster)
+            throws IOException {
+        this.roster = roster;
         this.self = self;
         this.folder = folder;
         this.witness = witness;
@@ -83,9 +90,9 @@ public final class Admission {
         }
         return callRoll(point, _ -> null)
                 .thenAcceptAsync(
-                        roll -> {
-                            roll.requireRoomForAnEmptyNode();
-                            if (roll.isPastFirstStart() && witness.point() == null) {
+                        rolls -> {
+                            rolls.forEach(Roll::requireRoomForAnEmptyNode);
+                            if (rolls.stream().anyMatch(Roll::isPastFirstStart) && witness.point() == null) {
                                 change(Standing.NEW, Standing.HEALING);
                             }
                         },
@@ -100,7 +107,7 @@ public final class Admission {
             return;
         }
         // Once it is enrolled the node vouches for absences, so it must know all its peers by then.
-        service.heedLeavers(Leavers.in(node.catalog()));
+        service.heed(roster.current());
         FolderTag own = tag;
         enrolled = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
         refusal = enrolled ? null : refusal;
@@ -123,7 +130,7 @@ public final class Admission {
         FolderTag last = catalog.get(FolderTag.FAMILY, self);
         if (last != null && !last.equals(own) && !forced) {
             try {
-                callRoll(point, catalog).requireRoomForAnEmptyNode();
+                callRoll(point, catalog).forEach(Roll::requireRoomForAnEmptyNode);
                 requireOwnName(own, askPeersWhoHasThisName());
             } catch (RuntimeException e) {
                 refusal = e instanceof Refusal ? e.getMessage() : null;
@@ -158,7 +165,7 @@ public final class Admission {
 
     /** This node can't tell by calling itself, since a machine that was given up may still resolve its name to itself. */
     private List<Testimony> askPeersWhoHasThisName() {
-        List<CompletableFuture<@Nullable Testimony>> answers = store.nodes().stream()
+        List<CompletableFuture<@Nullable Testimony>> answers = roster.current().with(Role.STORE).stream()
                 .filter(peer -> !peer.id().equals(self))
                 .map(peer -> store.witnesses().askThrough(peer, self).exceptionally(_ -> null))
                 .toList();
@@ -206,8 +213,8 @@ public final class Admission {
         if (now == Standing.SETTLED || (now == Standing.HEALING && !caughtUp)) {
             return;
         }
-        Roll roll = callRoll(point, catalog);
-        if (roll.areAllEnrolled() || (now == Standing.HEALING && roll.holdsEveryObject())) {
+        if (callRoll(point, catalog).stream()
+                .allMatch(roll -> roll.areAllEnrolled() || (now == Standing.HEALING && roll.holdsEveryObject()))) {
             change(now, Standing.SETTLED);
         }
     }
@@ -223,18 +230,27 @@ public final class Admission {
         }
     }
 
-    private Roll callRoll(Point point, Catalog catalog) {
+    private List<Roll> callRoll(Point point, Catalog catalog) {
         return callRoll(point, id -> catalog.get(FolderTag.FAMILY, id)).join();
     }
 
-    private CompletableFuture<Roll> callRoll(Point point, Function<String, @Nullable FolderTag> lastUsed) {
+    /** One roll for each list under which objects may lie. */
+    private CompletableFuture<List<Roll>> callRoll(Point point, Function<String, @Nullable FolderTag> lastUsed) {
         Map<String, Testimony> answers = new ConcurrentHashMap<>();
-        return CompletableFuture.allOf(store.nodes().stream()
+        ClusterConfig cluster = store.cluster().get();
+        return CompletableFuture.allOf(cluster.named(cluster.stores().ids()).stream()
                         .map(node -> store.witnesses()
                                 .call(node, Witnesses.ASK, null)
                                 .handle((answer, _) -> answer == null ? null : answers.put(node.id(), answer)))
                         .toArray(CompletableFuture[]::new))
-                .thenApply(_ -> new Roll(point, store.nodes(), answers, lastUsed));
+                .thenApply(_ -> cluster.stores().lists().stream()
+                        .map(StoreEpoch::idsIn)
+                        .map(ids -> {
+                            Map<String, Testimony> theirs = new HashMap<>(answers);
+                            theirs.keySet().retainAll(ids);
+                            return new Roll(point, cluster.named(ids), theirs, lastUsed);
+                        })
+                        .toList());
     }
 
     /**

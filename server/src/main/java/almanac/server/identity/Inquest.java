@@ -38,6 +38,7 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
      * @param shown a point that some node showed earlier
      */
     public Findings approve(Changes map, boolean forced, @Nullable Point shown) {
+        marks.glimpse(map);
         List<Testimony> ofStore = marks.read().join();
         List<Testimony> all = new ArrayList<>(ofStore);
         all.addAll(witnesses.askAll(nodes.get()).join());

@@ -1,5 +1,6 @@
 package almanac.server.identity;
 
+import almanac.engine.port.PointerStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * with {@code UNAVAILABLE} or a {@link Refusal}.
  */
 public interface StoreMarks {
+    /** Before the check of a whole map, which may name store nodes that this node has yet to hear of. */
+    default void glimpse(PointerStore.Changes map) {}
+
     CompletableFuture<List<Testimony>> read();
 
     /**

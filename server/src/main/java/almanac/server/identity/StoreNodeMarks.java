@@ -2,14 +2,25 @@ package almanac.server.identity;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.port.PointerStore;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The marks of store nodes are their witnesses. Two eras can't both have a majority of them. */
-public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implements StoreMarks {
+public record StoreNodeMarks(
+        Supplier<ClusterConfig> cluster, Consumer<PointerStore.Changes> glimpses, Witnesses witnesses)
+        implements StoreMarks {
+    @Override
+    public void glimpse(PointerStore.Changes map) {
+        glimpses.accept(map);
+    }
+
     @Override
     public CompletableFuture<List<Testimony>> read() {
         return round(Witnesses.ASK, null);
@@ -26,22 +37,26 @@ public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implem
     }
 
     private CompletableFuture<List<Testimony>> round(String verb, @Nullable Point point) {
-        Round round = new Round(point);
+        List<NodeConfig> nodes = cluster.get().listedStores();
+        Round round = new Round(nodes, point);
         for (NodeConfig node : nodes) {
             var _ = witnesses.call(node, verb, point).whenComplete(round::answered);
         }
         return round.result;
     }
 
-    private final class Round {
+    private static final class Round {
+        private final List<NodeConfig> nodes;
         private final @Nullable Point asked;
         private final List<Testimony> agreed = new ArrayList<>();
         private final CompletableFuture<List<Testimony>> result = new CompletableFuture<>();
         private final List<Throwable> refusals = new ArrayList<>();
         private int unmarked;
-        private int pending = nodes.size();
+        private int pending;
 
-        Round(@Nullable Point asked) {
+        Round(List<NodeConfig> nodes, @Nullable Point asked) {
+            this.nodes = nodes;
+            this.pending = nodes.size();
             this.asked = asked;
         }
 

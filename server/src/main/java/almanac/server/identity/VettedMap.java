@@ -157,6 +157,7 @@ final class VettedMap implements PointerStore {
         }
         Point before = followed;
         if (before == null || !before.sharesEra(point)) {
+            marks.glimpse(map);
             List<Testimony> ofStore = marks.read().join();
             if (Inquest.isUnmarked(ofStore)) {
                 if (!whole) {

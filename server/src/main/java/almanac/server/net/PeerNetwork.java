@@ -59,11 +59,11 @@ public final class PeerNetwork {
     private volatile BooleanSupplier storeWasMarked = () -> false;
     private final BulkLinks bulkLinks = new BulkLinks();
     private final Addresses addresses;
-    private final Set<String> otherHosts;
+    private volatile Set<String> otherHosts = Set.of();
 
     /** A network without TLS, whatever the cluster uses. For tests. */
     public PeerNetwork(String secret) {
-        this(secret, null, Set.of(), InetAddress::getByName);
+        this(secret, null, InetAddress::getByName);
     }
 
     /** @throws UnsafeNetworkException if the node's certificate won't do, or it needs one and has none */
@@ -73,25 +73,29 @@ public final class PeerNetwork {
 
     static PeerNetwork of(ClusterConfig cluster, NodeConfig self, Addresses.NameService names)
             throws UnknownHostException {
-        Set<String> otherHosts = cluster.nodes().stream()
+        PeerNetwork network = new PeerNetwork(cluster.secret(), Tls.of(cluster, self), names);
+        network.learn(cluster, self);
+        return network;
+    }
+
+    /** Takes in other members. */
+    public void learn(ClusterConfig cluster, NodeConfig self) {
+        otherHosts = cluster.nodes().stream()
                 .map(NodeConfig::host)
                 .filter(host -> !host.equals(self.host()))
                 .collect(Collectors.toUnmodifiableSet());
-        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self), otherHosts, names);
     }
 
     /** For an operator's command, which calls nodes and listens on no port. It follows a rotation of the secret. */
     public static PeerNetwork forOperator(ClusterConfig cluster) {
-        PeerNetwork network =
-                new PeerNetwork(cluster.secret(), Tls.trusting(cluster), Set.of(), InetAddress::getByName);
+        PeerNetwork network = new PeerNetwork(cluster.secret(), Tls.trusting(cluster), InetAddress::getByName);
         network.followed = cluster.secretFile();
         return network;
     }
 
-    private PeerNetwork(String secret, @Nullable Tls tls, Set<String> otherHosts, Addresses.NameService names) {
+    private PeerNetwork(String secret, @Nullable Tls tls, Addresses.NameService names) {
 
         this.addresses = new Addresses(names);
-        this.otherHosts = otherHosts;
 
         this.tls = tls;
         this.secrets = List.of(secret);

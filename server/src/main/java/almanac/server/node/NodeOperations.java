@@ -77,7 +77,7 @@ final class NodeOperations implements Operations {
 
     @Override
     public @Nullable String refusal() {
-        return status.identity().refusal();
+        return status.refusal();
     }
 
     @Override

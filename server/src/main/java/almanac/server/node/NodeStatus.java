@@ -6,16 +6,19 @@ import almanac.engine.Engine;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.LastBackup;
-import almanac.engine.catalog.StoreLists;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.commit.Committer;
 import almanac.engine.copy.Copies;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
+import almanac.engine.members.Checkup;
+import almanac.engine.members.Reconciler;
+import almanac.engine.members.Wait;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Residence;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.config.TlsFiles;
@@ -26,6 +29,7 @@ import almanac.server.store.StoreService;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,12 +51,14 @@ final class NodeStatus {
     private static final int TROUBLES_SHOWN = 20;
 
     @JsonTypeName("status")
-    record Ask() implements Call<Report> {
+    record Ask() implements Call<Answer> {
         @Override
-        public Class<Report> replyType() {
-            return Report.class;
+        public Class<Answer> replyType() {
+            return Answer.class;
         }
     }
+
+    record Answer(Report report, List<Wait> waits) {}
 
     /** {@code loading} names tables that it holds and has no copy of yet. {@code details} has a part for each role. */
     record Report(
@@ -81,7 +87,9 @@ final class NodeStatus {
             FolderWatch folders,
             NodeIdentity identity,
             @Nullable PointerService pointer,
-            @Nullable StoreService store) {
+            @Nullable StoreService store,
+            @Nullable Reconciler reconciler) {
+
         this.roster = roster;
         this.self = self;
         this.engine = engine;
@@ -92,7 +100,9 @@ final class NodeStatus {
                 roster.atStart().usesTls() ? new CertificateWatch(TlsFiles.of(roster.atStart(), self.host())) : null;
         this.pointer = pointer;
         this.store = store;
-        engine.node().calls().answer(Ask.class, _ -> report());
+        engine.node()
+                .calls()
+                .answer(Ask.class, _ -> new Answer(report(), reconciler == null ? List.of() : reconciler.waits()));
         if (engine.node().catalog().isWhole()) {
             engine.node().calls().answer(Exposure.Ask.class, ask -> Exposure.of(engine.node(), ask.loading()));
         }
@@ -104,6 +114,18 @@ final class NodeStatus {
 
     NodeIdentity identity() {
         return identity;
+    }
+
+    /** Why this node won't work until the operator steps in. Any thread. */
+    @Nullable
+    String refusal() {
+        return roster.isRetired() ? Roster.RETIRED : identity.refusal();
+    }
+
+    /** Tasks only. */
+    Checkup checkup() {
+        Engine.Builder builder = engine.builder();
+        return new Checkup(builder == null ? 0 : builder.log().runningCount(), store == null ? null : store.checkup());
     }
 
     /** Any thread. */
@@ -121,7 +143,7 @@ final class NodeStatus {
 
     private boolean isReadyButForRoom() {
         return door.isOpen()
-                && identity.refusal() == null
+                && refusal() == null
                 && engine.isReady()
                 && folders.isSound()
                 && (pointer == null || pointer.isReady())
@@ -181,32 +203,28 @@ final class NodeStatus {
 
     /** Tasks only. */
     Map<String, Object> ofCluster() {
-        Map<String, CompletableFuture<Report>> asked = new LinkedHashMap<>();
-        roster.current()
-                .nodes()
+        ClusterConfig cluster = roster.current();
+        Map<String, CompletableFuture<Answer>> asked = new LinkedHashMap<>();
+        cluster.nodes()
                 .forEach(node -> asked.put(node.id(), engine.node().calls().send(node.id(), new Ask(), ASK_MILLIS)));
         Map<String, Report> reports = new HashMap<>();
-        asked.forEach((id, report) -> {
-            if (engine.node().await(report.handle((_, failure) -> failure == null))) {
-                reports.put(id, engine.node().await(report));
+        List<Wait> waits = new ArrayList<>();
+        asked.forEach((id, answer) -> {
+            if (engine.node().await(answer.handle((_, failure) -> failure == null))) {
+                reports.put(id, engine.node().await(answer).report());
+                waits.addAll(engine.node().await(answer).waits());
             }
         });
-        StandIns standIns = new StandIns(roster.current(), reports);
+        StandIns standIns = new StandIns(cluster, reports);
         Set<String> ready = standIns.ready();
         Exposure exposure = exposure(ready.stream()
                 .collect(Collectors.toMap(
                         id -> id,
                         id -> Set.copyOf(requireNonNull(reports.get(id)).loading()))));
-        Map<String, Object> status = describe(standIns, exposure);
-        status.put(
-                "zones",
-                new ZoneRisks(
-                                roster.current(),
-                                ready,
-                                standIns.weakStores(),
-                                StoreLists.of(engine.node().catalog()),
-                                exposure)
-                        .status());
+        Map<String, Object> status = new Verdict(standIns, waits).status();
+        status.putAll(describe(standIns, exposure));
+        status.put("zones", new ZoneRisks(cluster, ready, standIns.weakStores(), exposure).status());
+
         return status;
     }
 
@@ -227,7 +245,8 @@ final class NodeStatus {
 
     private Map<String, Object> config() {
         Map<String, Object> status = new LinkedHashMap<>();
-        status.put("digest", roster.current().digest());
+        status.put("digest", roster.file().digest());
+        status.put("own_digest", roster.file().digestFor(self.id()));
         status.put("secrets_digest", roster.secretsDigest());
         status.put("needs_restart", roster.needsRestart());
         status.put("release", Versions.RELEASE);
@@ -250,7 +269,7 @@ final class NodeStatus {
         status.put("release", Versions.RELEASE);
         status.put(
                 "nodes",
-                roster.current().nodes().stream()
+                standIns.cluster().nodes().stream()
                         .map(node -> describe(node, standIns, exposure))
                         .toList());
         status.put(
@@ -274,7 +293,11 @@ final class NodeStatus {
         }
         status.put("up", report != null);
         status.put("ready", report != null && report.ready());
+        status.put("membership", standIns.stateOf(node).name().toLowerCase(Locale.ROOT));
         status.put("draining", Draining.includes(engine.node().catalog(), node.id()));
+        if (node.has(Role.SERVE) && exposure != null) {
+            status.put("holds_only_copy", exposure.lastHolders().contains(node.id()));
+        }
         status.put("safe_to_stop", standIns.canSpare(node, exposure));
         status.put("safe_but_for_repairs", standIns.canSpareButForRepairs(node, exposure));
         if (report != null) {

@@ -1,8 +1,13 @@
 package almanac.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
+import almanac.engine.task.Tasks;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.RemotePointerStore;
@@ -10,6 +15,10 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The pointer service's map, for an operator's command that holds the cluster's secret. Calls block. */
@@ -18,6 +27,8 @@ public final class OperatorMap implements AutoCloseable {
     private final PeerNetwork network;
     private final RemotePointerStore store;
     private final SortedMap<String, byte[]> values = new TreeMap<>();
+    private final ScheduledExecutorService follower = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("members").daemon().factory());
     private long revision;
 
     /** The whole map at one revision. */
@@ -44,6 +55,24 @@ public final class OperatorMap implements AutoCloseable {
 
     /** Holds all that was committed before this call. A second call fetches only what has changed. */
     public synchronized Records read() {
+        catchUp();
+        return new Records(revision, new TreeMap<>(values));
+    }
+
+    /** Tells the listener of the members now, and again every second until this is closed. */
+    public void followMembers(Consumer<ClusterConfig> listener) {
+        Runnable tell = () -> listener.accept(members());
+        tell.run();
+        var _ = follower.scheduleWithFixedDelay(
+                () -> Tasks.attempt("follow the members", tell), 1, 1, TimeUnit.SECONDS);
+    }
+
+    private synchronized ClusterConfig members() {
+        catchUp();
+        return cluster.under(Membership.FAMILY.decoder().apply(requireNonNull(values.get(Membership.FAMILY.key("")))));
+    }
+
+    private void catchUp() {
         long wanted = Patiently.await(() -> explained(store.barrier()));
         while (revision < wanted) {
             long known = revision;
@@ -54,7 +83,6 @@ public final class OperatorMap implements AutoCloseable {
             step.changes().forEach(change -> values.compute(change.key(), (_, _) -> change.value()));
             revision = step.revision();
         }
-        return new Records(revision, new TreeMap<>(values));
     }
 
     /** Writes a record whatever it was, or with null deletes it. */
@@ -71,13 +99,14 @@ public final class OperatorMap implements AutoCloseable {
     /** Turns a failure that won't pass into one that says why. */
     private <T> CompletableFuture<T> explained(CompletableFuture<T> call) {
         return call.exceptionallyComposeAsync(_ -> {
-            Preflight.requireWillingPointers(cluster, network);
+            Preflight.requireWilling(cluster.with(Role.POINTER), network);
             return call;
         });
     }
 
     @Override
     public void close() {
+        follower.shutdown();
         store.close();
     }
 }

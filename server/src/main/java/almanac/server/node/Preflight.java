@@ -1,10 +1,11 @@
 package almanac.server.node;
 
-import almanac.engine.core.Role;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
 import almanac.server.identity.Adoption;
 import almanac.server.identity.Refusal;
+import almanac.server.identity.StoreNodeMarks;
 import almanac.server.identity.Testimony;
 import almanac.server.identity.Witnesses;
 import almanac.server.net.PeerNetwork;
@@ -21,8 +22,8 @@ public final class Preflight {
     private Preflight() {}
 
     /** Spares the wait for a map that won't come, as from nodes of another release. */
-    static void requireWillingPointers(ClusterConfig cluster, PeerNetwork network) {
-        List<Testimony> words = ask(network, witnesses -> witnesses.askAll(cluster.with(Role.POINTER)));
+    static void requireWilling(List<NodeConfig> nodes, PeerNetwork network) {
+        List<Testimony> words = ask(network, witnesses -> witnesses.askAll(nodes));
         Optional<String> objection = words.stream()
                 .map(Testimony::objection)
                 .filter(Objects::nonNull)
@@ -36,7 +37,8 @@ public final class Preflight {
     public static boolean isMarked(CompressingStore store, ClusterConfig cluster, PeerNetwork network) {
         List<Testimony> marks = ask(
                 network,
-                witnesses -> ObjectStores.marksOf(store, cluster, witnesses).read());
+                witnesses -> ObjectStores.marksOf(store, new StoreNodeMarks(() -> cluster, _ -> {}, witnesses))
+                        .read());
         return marks.stream().anyMatch(mark -> mark.seen() != null);
     }
 

@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
 import almanac.engine.copy.Copies;
 import almanac.engine.core.HeapShares;
@@ -8,6 +9,8 @@ import almanac.engine.core.Limit;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
 import almanac.engine.core.Sha256;
+import almanac.engine.members.Enrolment;
+import almanac.engine.members.Reconciler;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
@@ -91,34 +94,39 @@ public final class RunningNode implements AutoCloseable {
         TaskScheduler scheduler = self.roles().equals(List.of(Role.BUILD))
                 ? new TaskScheduler(workers, Threads.yielding("compute"))
                 : new TaskScheduler(workers);
-        PeerNetwork network = PeerNetwork.of(cluster, self);
         Roster roster = own(new Roster(cluster, self.id()));
+        PeerNetwork network = PeerNetwork.of(roster.contacts(), self);
         // A store's folder may be a volume of its own, and its mark must go where it goes.
         Path marked = self.has(Role.STORE) ? folder.resolve("store") : folder;
         Witness witness = new Witness(marked);
         network.speakFor(witness::eraId);
-        CompressingStore store = ObjectStores.open(cluster, network, scheduler.troubles());
+        CompressingStore store = ObjectStores.open(roster.current(), network, scheduler.troubles());
         Needs.proveZstd(folder);
         Vertx peerLoop = PeerNetwork.eventLoops(1);
         Witnesses witnesses = new Witnesses(network, peerLoop);
         Inquest inquest = new Inquest(
-                ObjectStores.marksOf(store, cluster, witnesses),
+                ObjectStores.marksOf(store, new StoreNodeMarks(roster::witnesses, roster::glimpse, witnesses)),
                 store,
                 witnesses,
-                () -> roster.current().nodes());
+                () -> roster.witnesses().nodes());
         PointerService pointerService = self.has(Role.POINTER)
-                ? own(PointerService.start(cluster, self, network, witness, inquest::approve))
+                ? own(PointerService.start(roster.contacts(), self, network, witness, inquest::approve))
                 : null;
         Admission admission = self.has(Role.STORE) && inquest.marks() instanceof StoreNodeMarks stores
-                ? new Admission(self.id(), marked, witness, stores)
+                ? new Admission(self.id(), marked, witness, stores, roster)
                 : null;
         StoreService storeService = self.has(Role.STORE)
                 ? own(StoreService.start(
-                        cluster, self, network, scheduler.troubles(), () -> admission != null && admission.isPending()))
+                        roster.current(),
+                        self,
+                        network,
+                        scheduler.troubles(),
+                        () -> admission != null && admission.isPending()))
                 : null;
 
-        HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
-        RemotePointerStore pointers = new RemotePointerStore(cluster, network, self.onlyServes() ? self.id() : null);
+        HttpPeers peers = new HttpPeers(roster.current(), network, peerLoop);
+        RemotePointerStore pointers =
+                new RemotePointerStore(roster.contacts(), network, self.onlyServes() ? self.id() : null);
         NodeIdentity identity = own(new NodeIdentity(
                 self,
                 network,
@@ -129,12 +137,26 @@ public final class RunningNode implements AutoCloseable {
                 admission));
         Node shared = Node.of(
                 self.id(),
-                Roster.members(cluster),
+                roster.members(),
                 settings(cluster, heap),
                 scheduler,
                 identity.store(),
                 identity.pointers(),
                 peers);
+        roster.follow(scheduler.troubles(), changed -> {
+            network.learn(changed, self);
+            store.learn(changed);
+            if (storeService != null && admission == null) {
+                storeService.heed(changed);
+            }
+            peers.learn(changed);
+            pointers.learn(roster.contacts());
+            if (pointerService != null) {
+                pointerService.learn(roster.contacts());
+            }
+        });
+        // Before any other listener, since those may read what was put under the new members.
+        Membership.follow(shared.catalog(), roster::learn);
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();
@@ -173,7 +195,15 @@ public final class RunningNode implements AutoCloseable {
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
-        NodeStatus status = new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService);
+        Reconciler reconciler =
+                pointerService == null ? null : new Reconciler(shared, cluster.policy(), pointerService);
+        NodeStatus status =
+                new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService, reconciler);
+        Enrolment.start(shared, self.entry(), status::checkup);
+        ClusterCalls.answerWelcomes(shared, roster);
+        if (reconciler != null) {
+            reconciler.start();
+        }
         identity.start(engine.node(), storeService);
         roster.followSecrets(scheduler.troubles(), secrets -> {
             network.useSecrets(secrets.betweenNodes());
@@ -187,15 +217,6 @@ public final class RunningNode implements AutoCloseable {
             long tableBytes = Crowding.heldBytes(shared, copyCount.getAsInt());
             engine.budget().resize(budgetBytes(cluster, heap, tableBytes, ListedObjects.count(storeService)));
         });
-        roster.follow(scheduler.troubles(), changed -> {
-            peers.learn(changed);
-            pointers.learn(changed);
-            if (pointerService != null) {
-                pointerService.learn(changed);
-            }
-            shared.scheduler().start("members", () -> shared.members().replace(Roster.members(changed)));
-        });
-
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
         NodeOperations operations = new NodeOperations(engine, network, status, disk);
         HttpApi http = new HttpApi(roster, self, network, engine, operations);

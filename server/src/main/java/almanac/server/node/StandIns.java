@@ -1,12 +1,15 @@
 package almanac.server.node;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
+import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.node.NodeStatus.Report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -20,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
     /** A detail of a store node's report. */
     static final String READY_BUT_FOR_ROOM = "ready_but_for_room";
+
+    Membership.State stateOf(NodeConfig node) {
+        return Optional.ofNullable(cluster.membership())
+                .flatMap(members -> members.find(node.id()))
+                .map(Membership.Entry::state)
+                .orElse(Membership.State.STAYING);
+    }
 
     Set<String> ready() {
         return those(Report::ready);
@@ -57,7 +67,11 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
     }
 
     private boolean canSpare(NodeConfig node, Role role, Predicate<Report> standsIn, @Nullable Exposure exposure) {
-        List<NodeConfig> peers = cluster.with(role);
+        List<NodeConfig> peers = switch (role) {
+            case POINTER -> cluster.voters();
+            case STORE -> cluster.named(cluster.stores().ids());
+            case COMMIT, BUILD, SERVE -> cluster.with(role);
+        };
         List<String> others = peers.stream()
                 .map(NodeConfig::id)
                 .filter(id -> !id.equals(node.id()))
@@ -72,14 +86,17 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         }
         Report own = reports.get(node.id());
         return switch (role) {
-            // The member itself knows whether the voters are yet those of cluster.json.
+            // The member itself knows whether the voters are yet those of the map.
             case POINTER ->
                 standIns.size() > peers.size() / 2
                         && (own == null || Boolean.TRUE.equals(detail(own, "pointer", "safe_to_stop")));
             case STORE ->
-                standIns.size() == peers.size() - 1
-                        && standIns.size() >= 2
-                        && standIns.stream().noneMatch(report -> isInDoubt(report) || isCutOff(report, others));
+                !peers.contains(node)
+                        || (standIns.size() == peers.size() - 1
+                                && cluster.stores().lists().stream()
+                                        .allMatch(list -> list.size() >= StoreNodes.MAX_REPLICAS)
+                                && standIns.stream()
+                                        .noneMatch(report -> isInDoubt(report) || isCutOff(report, others)));
             case COMMIT, BUILD -> !standIns.isEmpty();
             case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
         };
@@ -107,7 +124,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         return detail(report, "store", "repair_backlog") instanceof Number backlog ? backlog.longValue() : 0;
     }
 
-    private static @Nullable Object detail(Report report, String role, String field) {
+    static @Nullable Object detail(Report report, String role, String field) {
         return report.details().get(role) instanceof Map<?, ?> part ? part.get(field) : null;
     }
 }

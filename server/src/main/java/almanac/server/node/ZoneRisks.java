@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import almanac.engine.catalog.StoreLists;
 import almanac.engine.core.Role;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
@@ -23,7 +22,7 @@ record ZoneRisks(
         ClusterConfig cluster,
         Set<String> ready,
         Set<String> weakStores,
-        StoreLists storeLists,
+
         @Nullable Exposure exposure) {
 
     /** Empty if no node has a zone. */
@@ -49,14 +48,14 @@ record ZoneRisks(
 
     private List<String> risks(String zone) {
         List<String> risks = new ArrayList<>();
-        if (left(Role.POINTER, zone).size() <= cluster.with(Role.POINTER).size() / 2) {
+        if (left(cluster.voters(), zone).size() <= cluster.voters().size() / 2) {
             risks.add("No majority of the pointer nodes is ready outside it, so writes would stop.");
         }
         if (!cluster.with(Role.STORE).isEmpty()) {
-            addStoreRisk(left(Role.STORE, zone), risks);
+            addStoreRisk(left(cluster.listedStores(), zone), risks);
         }
         for (Role role : List.of(Role.COMMIT, Role.BUILD, Role.SERVE)) {
-            if (left(role, zone).isEmpty()) {
+            if (left(cluster.with(role), zone).isEmpty()) {
                 risks.add("No node with the role " + role.label() + " is ready outside it.");
             }
         }
@@ -70,7 +69,7 @@ record ZoneRisks(
     }
 
     private void addStoreRisk(Set<String> left, List<String> risks) {
-        List<String> list = cluster.storeList();
+        List<String> list = cluster.stores().list();
         if (list.size() < StoreNodes.MAX_REPLICAS || !StoreNodes.covers(left, list)) {
             risks.add(
                     "Some objects have no majority of ready store nodes outside it. That takes stores in three zones, all ready.");
@@ -78,15 +77,15 @@ record ZoneRisks(
                 left.stream().filter(id -> !weakStores.contains(id)).collect(Collectors.toSet()), list)) {
             risks.add("Store nodes outside it are full, have repairs due, or are cut off from others: "
                     + left.stream().filter(weakStores::contains).sorted().collect(Collectors.joining(", ")) + ".");
-        } else if (!storeLists.otherThan(list).isEmpty()) {
+        } else if (!cluster.stores().former().isEmpty()) {
             risks.add("Objects are still moving to the present store nodes and zones.");
         } else if (left.size() <= list.size() / 2) {
             risks.add("No majority of the store nodes is ready outside it, so no node could start.");
         }
     }
 
-    private Set<String> left(Role role, String lostZone) {
-        return cluster.with(role).stream()
+    private Set<String> left(List<NodeConfig> nodes, String lostZone) {
+        return nodes.stream()
                 .filter(node -> !node.zoneOrNone().equals(lostZone) && ready.contains(node.id()))
                 .map(NodeConfig::id)
                 .collect(Collectors.toSet());

@@ -8,6 +8,10 @@ import org.apache.ratis.protocol.RaftPeer;
 /** What a member starts Ratis from: an image, and the group's voters at that point of the log. It only travels. */
 record Admission(List<RaftPeer> voters, Image image) {
 
+    Admission {
+        image = image.among(Voters.of(Voters.idsOf(voters)));
+    }
+
     static Admission read(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new Admission(in.list(_ -> peer(in.text(), in.text())), Image.read(in.bytes()));

@@ -27,12 +27,22 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 || (leader.voters().size() > 1 && leader.listed().contains(self.id())));
     }
 
+    /** Whether a leader that is not behind this member has no vote for it. */
+    boolean selfIsSpare() {
+        return leader().filter(leader ->
+                        !leader.listed().contains(self.id()) && !self.position().isAfter(leader.position()))
+                .isPresent();
+    }
+
     /**
-     * Whether this is the only voter, and more members are listed and answer. It then stops for a cold start, whose empty
-     * disks make the era leap. Restored with its old cluster.json, it founds groups alone, which must never outrank theirs.
+     * Whether this is the only voter, and more are wanted and answer. It then stops for a cold start that makes the era
+     * leap. Restored from before that, it founds groups alone, which must never outrank theirs.
      */
     boolean soleVoterHasCompany() {
-        return self.voters().equals(List.of(self.id())) && alike().size() > 1 && absent().isEmpty();
+        return self.voters().equals(List.of(self.id()))
+                && formerVoters.isEmpty()
+                && present().size() > 1
+                && absent().isEmpty();
     }
 
     /** The founder of a new group that counted this member in. */
@@ -49,20 +59,36 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 .max(MOST_ADVANCED);
     }
 
-    /** Whether all members wait (a majority, if forced), one of them has a log, and it is this one's turn. */
+    /** Whether all that the most advanced log names wait (half of its voters, if forced), and it is this one's turn. */
     boolean selfShouldFound() {
-        List<Report> alike = alike();
-        return self.listed().contains(self.id())
-                && alike.size()
-                        >= (isForced() ? majority(self.listed()) : self.listed().size())
-                && alike.stream().allMatch(member -> member.phase() == Phase.WAITING)
-                && mostAdvanced().position().isAfter(Position.NONE)
-                && alike.stream().allMatch(member -> NEXT_FOUNDER.compare(self, member) >= 0);
+        Report source = mostAdvanced();
+        List<Report> founders = founders();
+        return source.phase() == Phase.WAITING
+                && source.position().isAfter(Position.NONE)
+                && (isForced() ? 2 * founders.size() >= source.voters().size() : absent().isEmpty())
+                && present().stream().allMatch(member -> member.phase() == Phase.WAITING)
+                && founders.contains(self)
+                && founders.stream().allMatch(member -> NEXT_FOUNDER.compare(self, member) >= 0);
+    }
+
+    /** Those of the most advanced log. Half of them meet each of its majorities, but are none, and so go on alone. */
+    List<String> firstVoters() {
+        List<String> voters = mostAdvanced().voters();
+        return founders().size() >= majority(voters)
+                ? voters
+                : founders().stream().map(Report::id).sorted().toList();
+    }
+
+    private List<Report> founders() {
+        List<String> voters = mostAdvanced().voters();
+        return all().filter(member -> voters.contains(member.id())).toList();
     }
 
     /** The member whose log a cold start goes on from, whoever founds the group. */
     Report mostAdvanced() {
-        return alike().stream().max(MOST_ADVANCED).orElse(self);
+        return all().filter(member -> member.position().isAfter(Position.NONE))
+                .max(MOST_ADVANCED)
+                .orElse(self);
     }
 
     /** The turn that comes after everyone's. */
@@ -72,7 +98,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
 
     /**
      * Whether this member's group can never have a quorum again, so that it should stop and take part in a cold start.
-     * An absent member may only be cut off, and counts as lost only when the operator says so, or has unlisted it.
+     * An absent member may only be cut off, and counts as lost only when the operator says so.
      */
     boolean groupIsLost() {
         return electorates()
@@ -82,10 +108,10 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     /** Whether a cold start among these members is known to lack some of the logs that a swap may have been in. */
     boolean mayLoseSwaps() {
         return !absent().isEmpty()
-                || alike().stream()
+                || founders().stream()
                                 .filter(member -> member.position().isAfter(Position.NONE))
                                 .count()
-                        < majority(self.listed());
+                        < majority(mostAdvanced().voters());
     }
 
     /** Whether a cold start would have to wait for a member that is away. */
@@ -119,41 +145,36 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     }
 
     /**
-     * For a leader, the voters one step nearer to cluster.json, once every member listed there has the same list and
-     * runs in this group. One step at a time, any two majorities meet, on which joins and cold starts rest.
+     * For a leader, the voters one step nearer to those wanted, if a majority of them runs in this group. One step at a
+     * time, any two majorities meet, on which joins and cold starts rest.
      */
-    Optional<List<String>> nextVoters() {
+    Optional<List<String>> nextVoters(List<String> wanted) {
         List<String> voters = self.voters();
-        List<String> listed = self.listed();
-        if (voters.equals(listed)
-                || !formerVoters.isEmpty()
-                || !listed.contains(self.id())
-                || !absent().isEmpty()
-                || !alike().stream().allMatch(member -> member.runs(groupId()))) {
+        if (voters.equals(wanted) || !formerVoters.isEmpty()) {
             return Optional.empty();
         }
-        Optional<String> newcomer =
-                listed.stream().filter(id -> !voters.contains(id)).findFirst();
-        if (newcomer.isPresent()) {
-            return Optional.of(Stream.concat(voters.stream(), newcomer.stream()).toList());
-        }
-        String leaver =
-                voters.stream().filter(id -> !listed.contains(id)).findFirst().orElseThrow();
-        return Optional.of(voters.stream().filter(id -> !id.equals(leaver)).toList());
-    }
-
-    /** Whether the others have all taken this member out of cluster.json. Its own file may be older. */
-    boolean selfIsUnlisted() {
-        return !others.isEmpty()
-                && others.stream().noneMatch(other -> other.listed().contains(self.id()));
+        List<String> running =
+                all().filter(member -> member.runs(groupId())).map(Report::id).toList();
+        Optional<List<String>> next = voters.containsAll(wanted)
+                ? voters.stream()
+                        .filter(id -> !wanted.contains(id) && !id.equals(self.id()))
+                        .min(Comparator.comparing(running::contains))
+                        .map(leaver ->
+                                voters.stream().filter(id -> !id.equals(leaver)).toList())
+                : wanted.stream()
+                        .filter(id -> !voters.contains(id) && running.contains(id))
+                        .findFirst()
+                        .map(newcomer -> Stream.concat(voters.stream(), Stream.of(newcomer))
+                                .toList());
+        return next.filter(ids -> ids.stream().filter(running::contains).count() >= majority(ids));
     }
 
     /** Who should lead in place of this member. */
-    Optional<String> successor() {
+    Optional<String> successor(List<String> wanted) {
         return others.stream()
-                .filter(other -> other.ready() && other.listed().contains(other.id()))
+                .filter(Report::ready)
                 .map(Report::id)
-                .filter(self.voters()::contains)
+                .filter(id -> wanted.contains(id) && self.voters().contains(id))
                 .findFirst();
     }
 
@@ -164,24 +185,27 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 .toList();
     }
 
-    /** The listed members that didn't answer, or have another list. */
+    /** The listed members that didn't answer. */
     List<String> absent() {
-        List<String> present = alike().stream().map(Report::id).toList();
-        return self.listed().stream().filter(id -> !present.contains(id)).toList();
+        List<String> present = present().stream().map(Report::id).toList();
+        return listed().stream().filter(id -> !present.contains(id)).toList();
     }
 
     List<Long> tickets() {
-        return alike().stream()
+        return founders().stream()
                 .filter(member -> !member.equals(self))
                 .map(Report::ticket)
                 .toList();
     }
 
-    /** Only members with the same list found a group together, since the majorities of two lists need not meet. */
-    private List<Report> alike() {
-        return all().filter(member ->
-                        member.listed().equals(self.listed()) && self.listed().contains(member.id()))
-                .toList();
+    /** Out of a group, the most advanced log says who counts: an earlier one may lack a change of the voters. */
+    private List<String> listed() {
+        return (self.phase() == Phase.RUNNING ? self : mostAdvanced()).listed();
+    }
+
+    private List<Report> present() {
+        List<String> listed = listed();
+        return all().filter(member -> listed.contains(member.id())).toList();
     }
 
     private boolean mayStillVote(String id) {
@@ -190,7 +214,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 // Ratis has a newcomer refuse all votes until a leader has told it that it is in.
                 .map(member -> !hasLeftGroup(member)
                         && (member.phase() != Phase.RUNNING || member.voters().contains(id)))
-                .orElseGet(() -> !isForced() && self.listed().contains(id));
+                .orElseGet(() -> !isForced());
     }
 
     private boolean hasLeftGroup(Report member) {
@@ -204,7 +228,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     }
 
     boolean isForced() {
-        return alike().stream().anyMatch(Report::forced);
+        return present().stream().anyMatch(Report::forced);
     }
 
     private long groupId() {

@@ -1,9 +1,11 @@
 package almanac.server.pointer;
 
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
+import almanac.server.config.FirstMembership;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
@@ -48,7 +50,7 @@ final class EraGuard implements NodeIdentity.Member {
     }
 
     /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
-    Optional<Image> nextEra(Image log, boolean forced, boolean mayLoseSwaps) {
+    Optional<Image> nextEra(Image log, Membership members, boolean forced, boolean mayLoseSwaps) {
         Inquest.Findings findings;
         try {
             findings = approval.approve(log.map(), forced, shown);
@@ -77,14 +79,20 @@ final class EraGuard implements NodeIdentity.Member {
         Identity.Era next =
                 new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
         return Optional.of(
-                new Image(first, with(identity.then(next), log.map(), findings.outdated(), revision + step)));
+                new Image(first, with(identity.then(next), members, log.map(), findings.outdated(), revision + step)));
     }
 
     /** The new revision makes every mirror load the whole map, and so check it. */
-    private static Changes with(Identity identity, Changes map, Set<String> without, long revision) {
+    private static Changes with(
+            Identity identity, Membership members, Changes map, Set<String> without, long revision) {
         String key = Identity.FAMILY.key("");
+        String membersKey = Membership.FAMILY.key("");
         List<Change> changes = new ArrayList<>(map.changes());
-        changes.removeIf(change -> change.key().equals(key) || without.contains(change.key()));
+        changes.removeIf(change -> change.key().equals(key)
+                || change.key().equals(membersKey)
+                || FirstMembership.supersedes(change.key())
+                || without.contains(change.key()));
+        changes.add(new Change(membersKey, revision, Membership.FAMILY.encoder().apply(members.startedAt(revision))));
         changes.add(new Change(key, revision, Identity.FAMILY.encoder().apply(identity)));
         return new Changes(revision, true, changes);
     }

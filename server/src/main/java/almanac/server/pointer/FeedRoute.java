@@ -1,7 +1,6 @@
 package almanac.server.pointer;
 
 import almanac.engine.catalog.Placement;
-import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.format.bytes.Decoder;
 import almanac.server.config.ClusterConfig;
@@ -86,7 +85,7 @@ final class FeedRoute {
     }
 
     private Future<Changes> fromFollower(Report leader, String uri) {
-        List<NodeConfig> followers = cluster.get().with(Role.POINTER).stream()
+        List<NodeConfig> followers = cluster.get().named(leader.voters()).stream()
                 .filter(member -> !member.id().equals(leader.id()))
                 .toList();
         if (followers.isEmpty()) {

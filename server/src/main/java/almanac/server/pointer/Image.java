@@ -10,9 +10,19 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
-record Image(Position position, Changes map) {
-    /** Earlier versions have the same layout. The number keeps their readers from starting on what they don't know. */
+record Image(Position position, Changes map, Voters voters) {
+    /** The number also keeps earlier releases from starting on records that they don't know. */
     private static final int FORMAT_VERSION = Versions.FORMAT;
+
+    private static final int FIRST_FORMAT_WITH_VOTERS = 4;
+
+    Image(Position position, Changes map) {
+        this(position, map, Voters.UNKNOWN);
+    }
+
+    Image among(Voters others) {
+        return new Image(position, map, others);
+    }
 
     interface Sink<E extends Exception> {
         void accept(byte[] bytes, int length) throws E;
@@ -24,10 +34,10 @@ record Image(Position position, Changes map) {
         return whole.toBytes();
     }
 
-    /** The format version, the position, the map, and a CRC32C of all that, in pieces of about that size. */
+    /** The format version, the position, the voters, the map, and a CRC32C of all that, in pieces of about that size. */
     <E extends Exception> void write(int pieceBytes, Sink<E> sink) throws E {
         CRC32C checksum = new CRC32C();
-        Encoder out = Wire.putHeadOf(position.write(new Encoder().number(FORMAT_VERSION)), map);
+        Encoder out = Wire.putHeadOf(voters.write(position.write(new Encoder().number(FORMAT_VERSION))), map);
         for (Change change : map.changes()) {
             if (out.size() >= pieceBytes) {
                 checksum.update(out.array(), 0, out.size());
@@ -57,7 +67,9 @@ record Image(Position position, Changes map) {
         if (format > FORMAT_VERSION) {
             throw new IllegalStateException("the pointer snapshot has format " + format + "; use a newer release");
         }
-        return new Image(Position.read(in), Wire.readChanges(in));
+        Position position = Position.read(in);
+        Voters voters = format < FIRST_FORMAT_WITH_VOTERS ? Voters.UNKNOWN : Voters.read(in);
+        return new Image(position, Wire.readChanges(in), voters);
     }
 
     private static int checksum(byte[] bytes, int length) {

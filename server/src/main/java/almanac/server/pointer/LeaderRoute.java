@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,7 @@ final class LeaderRoute {
         }
     }
 
-    private final Supplier<List<NodeConfig>> members;
+    private final Contacts members;
     private final MemberCalls calls;
     private final Set<Call> open = new LinkedHashSet<>();
     private final Set<Path> beingAsked = new HashSet<>();
@@ -68,8 +67,6 @@ final class LeaderRoute {
     private final Set<NodeConfig> silent = new LinkedHashSet<>();
     /** By member. A follower may not reach it either, so each failure moves on to the next, and one that works is kept. */
     private final Map<String, Integer> failedWays = new HashMap<>();
-    /** Voters that this node's cluster.json doesn't list, as others have named them. */
-    private final Map<String, NodeConfig> unlisted = new HashMap<>();
 
     private @Nullable Leader leader;
     private long ticks;
@@ -77,7 +74,7 @@ final class LeaderRoute {
     private long heardNanos;
     private int ticksUntilSearch;
 
-    LeaderRoute(Supplier<List<NodeConfig>> members, MemberCalls calls) {
+    LeaderRoute(Contacts members, MemberCalls calls) {
         this.members = members;
         this.calls = calls;
         calls.context().runOnContext(_ -> calls.context().owner().setPeriodic(TICK_MILLIS, _ -> tick()));
@@ -154,9 +151,7 @@ final class LeaderRoute {
             ticksUntilSearch = 0;
         } else if (--ticksUntilSearch <= 0) {
             ticksUntilSearch = now - eagerUntilNanos < 0 ? 1 : TICKS_WHEN_NOT_EAGER;
-            members.get().forEach(this::ask);
-            unlisted.keySet().removeIf(this::isListed);
-            List.copyOf(unlisted.values()).forEach(this::ask);
+            members.all().forEach(this::ask);
         }
     }
 
@@ -195,7 +190,7 @@ final class LeaderRoute {
         if (!silent.isEmpty()) {
             List<NodeConfig> unanswered = List.copyOf(silent);
             silent.clear();
-            followers.retainAll(members.get());
+            followers.retainAll(members.all());
             List<NodeConfig> ways = List.copyOf(followers);
             if (!ways.isEmpty()) {
                 for (NodeConfig member : unanswered) {
@@ -206,31 +201,15 @@ final class LeaderRoute {
         }
     }
 
-    private boolean isListed(String id) {
-        return members.get().stream().anyMatch(member -> member.id().equals(id));
-    }
-
-    /** While a new cluster.json is handed out, the leader may be a member that only the others know. */
-    private void learnVoters(NodeConfig member, Report report) {
-        List<String> strangers = report.voters().stream()
-                .filter(id -> report.listed().contains(id) && !isListed(id) && !unlisted.containsKey(id))
-                .toList();
-        if (report.ready() && !strangers.isEmpty()) {
-            calls.post(member, Wire.MEMBERS, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
-                    .map(Roll::read)
-                    .onSuccess(roll -> roll.members().stream()
-                            .filter(voter -> strangers.contains(voter.id()))
-                            .forEach(voter -> unlisted.put(voter.id(), voter)));
-        }
-    }
-
     private void consider(Path path, Report report) {
         if (path.way() == null) {
-            learnVoters(path.member(), report);
+            members.inquire(path.member(), report);
         }
         // A machine that was restored from when it was the only member leads a group of its own, whose swaps would be
         // lost.
-        if (!report.leads() || (report.listed().size() == 1 && members.get().size() > 1)) {
+        if (!report.leads()
+                || (report.voters().size() == 1
+                        && report.epoch() < members.given().epoch())) {
             return;
         }
         Leader found = new Leader(report, path);

@@ -1,15 +1,16 @@
 package almanac.server.pointer;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.FirstMembership;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.Report.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,8 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node in the Raft group, on one thread. A member never starts from its own disk, which may be old. It
  * {@linkplain #join joins} with an image that the others committed after it started or, when no quorum is left, waits
- * for all members, and one {@linkplain #found founds} a new group on the most advanced log. A crash at any step
- * leads back to the start. Only a process that has lived on, and so knows what it promised, may {@linkplain #resume resume}. While it leads, it brings the group's voters into line with cluster.json.
+ * for all the voters, and one {@linkplain #found founds} a new group on the most advanced log. A crash at any step
+ * leads back to the start. Only a process that has lived on, and so knows what it promised, may {@linkplain #resume resume}. While it leads, it brings the group's voters into line with the map.
+ * A spare only waits.
  */
 final class Member implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -45,9 +47,9 @@ final class Member implements AutoCloseable {
 
     private static final Image NOTHING = new Image(Position.NONE, new Changes(0, true, List.of()));
 
-    /** All that a report is made of, replaced as a whole. */
+    /** All that a report is made of, replaced as a whole. Without a run, {@code electors} are those of a cold start from its log. */
     private record State(
-            List<String> listed,
+            Voters electors,
             Phase phase,
             long ticket,
             Position logEnd,
@@ -57,9 +59,7 @@ final class Member implements AutoCloseable {
 
     private final ClusterConfig cluster;
     private final NodeConfig node;
-    /** Every pointer node that cluster.json has listed since the start: one that is taken out votes a little longer. */
-    private final Map<String, NodeConfig> known = new HashMap<>();
-
+    private final Contacts contacts;
     private final MemberDisk disk;
     private final EraGuard guard;
     private final MemberCalls calls;
@@ -68,7 +68,6 @@ final class Member implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("pointer-member").daemon().unstarted(this::loop);
 
-    private volatile List<NodeConfig> inFile;
     private volatile State state;
     private volatile Census census;
     private volatile boolean caughtUp;
@@ -76,6 +75,8 @@ final class Member implements AutoCloseable {
     private volatile boolean closed;
     /** What the disk holds, read once for each wait. */
     private volatile @Nullable Image own;
+
+    private @Nullable Membership ownMembers;
 
     /** See {@link Report#turn}. It never falls while this member waits, so it takes no turn from a founder at work. */
     private volatile long turn;
@@ -97,15 +98,22 @@ final class Member implements AutoCloseable {
             Runnable onChange) {
         this.cluster = cluster;
         this.node = node;
-        this.inFile = cluster.with(Role.POINTER);
+        this.contacts = new Contacts(cluster, calls);
         this.disk = disk;
         this.guard = guard;
         this.calls = calls;
         this.onChange = onChange;
         this.succession = new Succession(
-                this::run, () -> inFile, calls, RaftSettings.of(cluster).electionMillis());
+                this::run, contacts::all, calls, RaftSettings.of(cluster).electionMillis());
         this.progress = new ProgressWatch(RaftSettings.of(cluster));
-        this.state = new State(idsOf(inFile), Phase.BUSY, random.nextLong(), Position.NONE, false, null, List.of());
+        this.state = new State(
+                Voters.of(idsOf(cluster.voters())),
+                Phase.BUSY,
+                random.nextLong(),
+                Position.NONE,
+                false,
+                null,
+                List.of());
         this.census = new Census(report(), List.of(), List.of());
     }
 
@@ -114,16 +122,21 @@ final class Member implements AutoCloseable {
         succession.start();
     }
 
-    /** Takes in a new list of pointer nodes. Any thread. */
-    void learn(List<NodeConfig> members) {
-        inFile = members;
+    /** Takes in other members and seeds. Any thread. */
+    void learn(ClusterConfig changed) {
+        contacts.learn(changed);
+    }
+
+    /** Whether the group works without this member, which is ready to be called in. Any thread. */
+    boolean isSpare() {
+        return state.phase() == Phase.WAITING && census.selfIsSpare();
     }
 
     /** If this member leads, has another take over, and waits a little for that. Any thread. */
     void handOver() {
         RaftRun run = run();
         if (run != null && run.leads()) {
-            census.successor().ifPresent(run::handOverTo);
+            census.successor(run.wantedVoters()).ifPresent(run::handOverTo);
         }
     }
 
@@ -133,7 +146,7 @@ final class Member implements AutoCloseable {
     }
 
     Roll roll() {
-        return new Roll(inFile);
+        return new Roll(contacts.all());
     }
 
     /** All that the disk holds, for a founder. Empty unless this member has read it to wait. Any thread. */
@@ -144,10 +157,10 @@ final class Member implements AutoCloseable {
     Report report() {
         State now = state;
         RaftRun run = now.run();
-        List<String> voters = run == null ? now.listed() : run.voters();
+        List<String> voters = run == null ? now.electors().certain() : run.voters();
         return new Report(
                 node.id(),
-                now.listed(),
+                run == null ? now.electors().all() : run.listed(),
                 voters,
                 now.phase(),
                 now.ticket(),
@@ -157,7 +170,8 @@ final class Member implements AutoCloseable {
                 run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
                 now.forced(),
                 now.invited(),
-                turn);
+                turn,
+                run == null ? 0 : run.map().membership().map(Membership::epoch).orElse(0L));
     }
 
     Map<String, Object> status() {
@@ -165,22 +179,23 @@ final class Member implements AutoCloseable {
         RaftRun run = run();
         Census latest = census;
         Map<String, Object> status = new LinkedHashMap<>();
-        status.put("role", run == null ? self.phase().name().toLowerCase(Locale.ROOT) : run.role());
-        status.put("ready", self.ready());
+        boolean isSpare = isSpare();
+        status.put(
+                "role",
+                run != null
+                        ? run.role()
+                        : isSpare ? "spare" : self.phase().name().toLowerCase(Locale.ROOT));
+        status.put("ready", self.ready() || isSpare);
         status.put("era", self.position().era());
         status.put("term", self.term());
         status.put("index", self.position().index());
         status.put("revision", run == null ? 0 : run.map().revision());
         // One that is being taken out counts until the change is through.
         List<String> former = run == null ? List.of() : run.formerVoters();
-        status.put(
-                "voters",
-                Stream.concat(self.voters().stream(), former.stream())
-                        .distinct()
-                        .sorted()
-                        .toList());
+        List<String> voters = (run == null ? latest.mostAdvanced() : self).voters();
+        status.put("voters", new Voters(voters, former).all());
         status.put("absent", latest.absent());
-        status.put("safe_to_stop", latest.othersHoldQuorum());
+        status.put("safe_to_stop", isSpare || latest.othersHoldQuorum());
         status.put("note", note);
         return status;
     }
@@ -189,7 +204,7 @@ final class Member implements AutoCloseable {
         while (!closed) {
             long pauseMillis;
             try {
-                readList();
+
                 Census previous = census;
                 census = poll();
                 RaftRun run = run();
@@ -199,10 +214,10 @@ final class Member implements AutoCloseable {
                     tend(run, previous);
                 }
                 boolean steady = report().ready()
-                        && census.self().voters().equals(state.listed())
+                        && census.self().voters().equals(census.self().listed())
                         && census.absent().isEmpty()
                         && census.othersHoldQuorum();
-                pauseMillis = steady || guard.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
+                pauseMillis = steady || isSpare() || guard.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
             } catch (IOException | RuntimeException e) {
                 note("trying again after " + AlmanacException.unwrap(e));
                 pauseMillis = FAILURE_PAUSE_MILLIS;
@@ -212,31 +227,24 @@ final class Member implements AutoCloseable {
         stop();
     }
 
-    /** A member that waits takes a new ticket, as after a restart, so that no invitation outlives its list. */
-    private void readList() {
-        List<NodeConfig> members = inFile;
-        members.forEach(member -> known.put(member.id(), member));
-        List<String> listed = idsOf(members);
-        State now = state;
-        if (!listed.equals(now.listed())) {
-            long ticket = now.run() == null ? random.nextLong() : now.ticket();
-            state = new State(listed, now.phase(), ticket, now.logEnd(), now.forced(), now.run(), now.invited());
-        }
-    }
-
     private Census poll() {
         RaftRun run = run();
         List<String> former = run == null ? List.of() : run.formerVoters();
-        List<CompletableFuture<@Nullable Report>> answers = Stream.of(state.listed(), report().voters(), former)
-                .flatMap(List::stream)
-                .distinct()
-                .filter(id -> !id.equals(node.id()) && known.containsKey(id))
-                .map(id -> calls.report(known(id)))
+        Report self = report();
+        if (run != null) {
+            run.map().membership().ifPresent(members -> contacts.lookUp(self.listed(), members));
+        }
+        // A voter's polls must not wait for a spare that is away.
+        List<CompletableFuture<@Nullable Report>> answers = contacts.all().stream()
+                .filter(other -> !other.id().equals(node.id())
+                        && (!self.ready() || self.listed().contains(other.id())))
+                .map(calls::report)
                 .toList();
         List<Report> others = answers.stream()
                 .map(CompletableFuture::join)
                 .filter(Objects::nonNull)
                 .toList();
+        others.forEach(other -> contacts.find(other.id()).ifPresent(member -> contacts.inquire(member, other)));
         return new Census(report(), others, former);
     }
 
@@ -247,7 +255,7 @@ final class Member implements AutoCloseable {
             join(inviter.get(), Wire.IMAGE);
         } else if (leader.isPresent()) {
             join(leader.get(), Wire.JOIN);
-        } else if (promises != null && census.barsColdStart()) {
+        } else if (promises != null && census.barsColdStart() && !census.selfIsSpare()) {
             resume(promises);
         } else if (census.selfShouldFound()) {
             takeTurn();
@@ -287,21 +295,58 @@ final class Member implements AutoCloseable {
         promises = null;
         if (own == null) {
             own = disk.load().orElse(NOTHING);
+            ownMembers = Membership.of(own.map());
+        }
+        Voters electors = electorsOf(own);
+        if (ownMembers != null) {
+            contacts.lookUp(electors.all(), ownMembers);
         }
         boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
-        state = new State(state.listed(), Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
+        state = new State(electors, Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
         String obstacle = guard.obstacle();
         if (obstacle != null) {
             note(obstacle);
-        } else if (census.selfIsUnlisted()) {
-            note("the other pointer nodes don't list this one in their cluster.json");
+        } else if (census.selfIsSpare()) {
+            note("a spare");
         } else if (!census.absent().isEmpty()) {
-            note("waiting for a leader, or for " + census.absent() + " to start with the same pointer nodes listed");
+            note("waiting for a leader, or for " + census.absent() + " to start");
         } else if (census.nobodyHasData()) {
             note("no member has data; format a new cluster, or restore a backup");
         } else {
             note("waiting for a leader or a cold start");
         }
+    }
+
+    /** A cold start from this log waits for {@linkplain Voters#all all} of these, and the {@linkplain Voters#certain certain} ones vote. */
+    private Voters electorsOf(Image log) {
+        ClusterConfig known = contacts.given();
+        Voters voters = log.voters();
+        if (log.position().equals(Position.FORMATTED)) {
+            voters = Voters.of(known.policy()
+                    .firstVoters(known.with(Role.POINTER).stream()
+                            .map(NodeConfig::member)
+                            .toList()));
+        } else if (voters.equals(Voters.UNKNOWN)) {
+            // Up to release 0.2.0, every pointer node voted.
+            voters = Voters.of(idsOf(known.voters()));
+        }
+        if (voters.all().size() > 1) {
+            return voters;
+        }
+        if (ownMembers != null
+                && ownMembers.voters().size() > 1
+                && ownMembers.voters().containsAll(voters.now())) {
+            return Voters.of(ownMembers.voters());
+        }
+        // No other voter can tell a sole one that its disk is from before the group grew, so it waits for the spares
+        // too.
+        Membership members = known.membership();
+        Stream<String> spares = idsOf(known.with(Role.POINTER)).stream()
+                .filter(id -> members == null
+                        || members.find(id).stream().allMatch(spare -> spare.state() == Membership.State.STAYING));
+        return new Voters(
+                voters.now(),
+                Stream.concat(voters.now().stream(), spares).distinct().sorted().toList());
     }
 
     /** A founder's disk may fail at any step, even once Ratis runs, so every try sends it to the back of the queue. */
@@ -324,11 +369,17 @@ final class Member implements AutoCloseable {
      * member could have begun a group now, as far as this one can tell.
      */
     private boolean found() throws IOException {
-        boolean mayLoseSwaps = census.mayLoseSwaps();
         Report source = census.mostAdvanced();
         boolean isOwn = source.equals(census.self());
         Image log = isOwn ? Objects.requireNonNull(own) : fetchLog(source);
-        Image first = guard.nextEra(log, census.isForced(), mayLoseSwaps).orElse(null);
+        List<String> voters = census.firstVoters();
+        boolean mayLoseSwaps = census.mayLoseSwaps();
+        boolean outgrowsOne = log.voters().all().size() == 1 && voters.size() > 1;
+        Membership known = Membership.of(log.map());
+        Membership members =
+                known != null ? known.withVoters(voters) : FirstMembership.of(contacts.given(), log.map(), voters);
+        Image first = guard.nextEra(log, members, census.isForced(), mayLoseSwaps || outgrowsOne)
+                .orElse(null);
         if (first == null) {
             return guard.nanosWithoutStore() > STORE_WAIT_NANOS;
         }
@@ -340,7 +391,7 @@ final class Member implements AutoCloseable {
             return false;
         }
         begin(
-                new Admission(state.listed().stream().map(this::peer).toList(), first),
+                new Admission(voters.stream().map(this::peer).toList(), first),
                 first.position().term(),
                 census.tickets());
         note("cold start at revision " + first.map().revision()
@@ -357,6 +408,11 @@ final class Member implements AutoCloseable {
     }
 
     private void tend(RaftRun run, Census previous) throws IOException {
+        if (census.selfIsSpare()) {
+            note("no longer a voter");
+            stop();
+            return;
+        }
         Optional<String> failure = run.failure();
         if (failure.isPresent()) {
             stopToResume(run);
@@ -400,10 +456,11 @@ final class Member implements AutoCloseable {
         run.watch().reconnectToSilent(census.runningUnready());
         run.watch().stepDownIfAVoterGetsNothing();
         checkCaughtUp(run);
-        if (census.selfIsUnlisted()) {
+        if (!run.wantedVoters().contains(node.id())) {
             handOver();
-        } else if (run.leads()) {
-            census.nextVoters().ifPresent(next -> run.changeVoters(next, this::peer));
+        }
+        if (run.leads()) {
+            census.nextVoters(run.wantedVoters()).ifPresent(next -> run.changeVoters(next, this::peer));
         }
         run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
     }
@@ -460,7 +517,7 @@ final class Member implements AutoCloseable {
         guard.follow(admission.image(), run.map());
         promises = null;
         progress.startOver();
-        state = new State(state.listed(), Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
+        state = new State(Voters.UNKNOWN, Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
     }
 
     private void stopToResume(RaftRun run) {
@@ -485,7 +542,7 @@ final class Member implements AutoCloseable {
     }
 
     private NodeConfig known(String id) {
-        return Objects.requireNonNull(known.get(id));
+        return contacts.find(id).orElseThrow(() -> new IllegalStateException("the address of " + id + " is unknown"));
     }
 
     private RaftPeer peer(String id) {
@@ -497,7 +554,9 @@ final class Member implements AutoCloseable {
     }
 
     private State busy(long ticket) {
-        return new State(state.listed(), Phase.BUSY, ticket, Position.NONE, false, null, List.of());
+        RaftRun run = run();
+        Voters electors = run == null ? state.electors() : Voters.of(run.voters());
+        return new State(electors, Phase.BUSY, ticket, Position.NONE, false, null, List.of());
     }
 
     private void note(String text) {

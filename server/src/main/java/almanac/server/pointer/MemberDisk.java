@@ -148,12 +148,19 @@ final class MemberDisk {
             return Optional.empty();
         }
         try {
-            PointerMap map =
-                    new PointerMap(Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT))), 0);
+            Image snapshot = Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT)));
+            PointerMap map = new PointerMap(snapshot, 0);
+            List<Voters> voters = new ArrayList<>(List.of(snapshot.voters()));
             for (LogSegmentPath segment : segments(run.get())) {
-                read(segment, entry -> replay(entry, map));
+                read(segment, entry -> {
+                    replay(entry, map);
+                    if (entry.hasConfigurationEntry()
+                            && entry.getIndex() > snapshot.position().index()) {
+                        voters.add(Voters.of(entry.getConfigurationEntry()));
+                    }
+                });
             }
-            return Optional.of(map.image());
+            return Optional.of(map.image().among(voters.getLast()));
         } catch (CorruptFileException e) {
             LOG.warn("{} counts as empty: {}", folder, e.getMessage());
             return Optional.empty();

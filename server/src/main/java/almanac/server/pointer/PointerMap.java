@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Shares;
 import almanac.engine.catalog.Shares.Notice;
 import almanac.engine.port.PointerStore.Change;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class PointerMap {
 
     private volatile long revision;
     private volatile Position position;
+    private volatile @Nullable Membership membership;
 
     PointerMap(Image image, long ringLimitBytes) {
         this.position = image.position();
@@ -72,6 +75,10 @@ final class PointerMap {
 
     Position position() {
         return position;
+    }
+
+    Optional<Membership> membership() {
+        return Optional.ofNullable(membership);
     }
 
     synchronized long ringFloor() {
@@ -132,6 +139,9 @@ final class PointerMap {
         if (change.value() == null) {
             remove(change.key());
             return;
+        }
+        if (change.key().equals(Membership.FAMILY.prefix())) {
+            membership = Membership.FAMILY.decoder().apply(change.value());
         }
         Integer slot = slots.putIfAbsent(change.key(), entries.size());
         if (slot == null) {

@@ -1,9 +1,11 @@
 package almanac.server.pointer;
 
 import almanac.engine.core.Role;
+import almanac.engine.members.Reconciler;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.SavedMembers;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
@@ -11,6 +13,7 @@ import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
-public final class PointerService implements AutoCloseable {
+public final class PointerService implements Reconciler.Group, AutoCloseable {
     private static final String RATIS_LEVEL = "org.slf4j.simpleLogger.log.org.apache.ratis";
     private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis");
 
@@ -94,6 +97,7 @@ public final class PointerService implements AutoCloseable {
                 throw new IllegalStateException(
                         "pointer node " + node.id() + " already holds data; empty its folder to format it");
             }
+            Files.deleteIfExists(SavedMembers.of(cluster, node).file());
             disk.install(new Image(Position.FORMATTED, completeMap));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -120,9 +124,21 @@ public final class PointerService implements AutoCloseable {
         }
     }
 
-    /** Takes in a changed cluster.json. The group's voters follow once all the members that it lists have it and run. */
+    /** Takes in other members and seeds. The group's voters follow the map, and not these. */
     public void learn(ClusterConfig cluster) {
-        member.learn(cluster.with(Role.POINTER));
+        member.learn(cluster);
+    }
+
+    @Override
+    public boolean leads() {
+        RaftRun run = member.run();
+        return run != null && run.leads();
+    }
+
+    @Override
+    public List<String> settledVoters() {
+        RaftRun run = member.run();
+        return run != null && run.leads() ? run.settledVoters() : List.of();
     }
 
     /** Before a planned stop: if this member leads, another takes over without waiting for an election. Blocks briefly. */
@@ -134,9 +150,9 @@ public final class PointerService implements AutoCloseable {
         return guard;
     }
 
-    /** Whether this is a voting member that has caught up, in a group with a leader. */
+    /** Whether this is a voting member that has caught up, or a spare, in a group with a leader. */
     public boolean isReady() {
-        return member.report().ready();
+        return member.report().ready() || member.isSpare();
     }
 
     /** The fields are listed in server/README.md. */

@@ -1,12 +1,12 @@
 package almanac.server.pointer;
 
+import almanac.engine.catalog.Membership;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -54,7 +55,7 @@ final class RaftRun implements AutoCloseable {
     private final RaftServer.Division division;
     private final LeaderWatch watch;
     private final DiskWatch diskWatch;
-    private CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
@@ -82,7 +83,7 @@ final class RaftRun implements AutoCloseable {
                             /* mTlsEnabled= */ false));
         }
         // Ratis wants a newcomer to start with no peers. It then votes only once the leader has taken it in.
-        this.votersAtStart = idsOf(admission.voters());
+        this.votersAtStart = Voters.idsOf(admission.voters());
         // Otherwise a port that is in use ends the whole process.
         ExitUtils.disableSystemExit();
         this.server = RaftServer.newBuilder()
@@ -133,9 +134,9 @@ final class RaftRun implements AutoCloseable {
      */
     void snapshotIfDue(boolean otherIsCatchingUp) throws IOException {
         long appliedBytes = machine.appliedBytes();
-        if (appliedBytes >= nextSnapshotAtBytes) {
+        if (appliedBytes >= nextSnapshotAtBytes && !machine.settledVoters().isEmpty()) {
             long previousIndex = machine.getLatestSnapshot().getIndex();
-            Image image = map.image();
+            Image image = admission().image();
             long snapshotBytes = MemberDisk.writeSnapshot(folder, image);
             machine.snapshotTaken(image.position());
             if (!otherIsCatchingUp || System.nanoTime() - purgedNanos > MAX_PURGE_DELAY_NANOS) {
@@ -155,7 +156,10 @@ final class RaftRun implements AutoCloseable {
 
     /** Starts a change, unless one is under way. Swaps go on meanwhile, and a newcomer votes once it has caught up. */
     void changeVoters(List<String> ids, Function<String, RaftPeer> newcomer) {
-        if (changeOfVoters.isDone()) {
+        // The caller's view may be from before the last change ended.
+        List<String> now = settledVoters();
+        Voters change = new Voters(ids, now);
+        if (!now.isEmpty() && change.all().size() == change.certain().size() + 1) {
             List<RaftPeer> peers = ids.stream()
                     .map(id -> Optional.ofNullable(division.getRaftConf().getPeer(RaftPeerId.valueOf(id)))
                             .orElseGet(() -> newcomer.apply(id)))
@@ -226,17 +230,33 @@ final class RaftRun implements AutoCloseable {
 
     /** By the last configuration in the log, committed or not, as Raft counts. A newcomer's log counts once it may vote. */
     List<String> voters() {
-        List<String> voters = idsOf(division.getRaftConf().getCurrentPeers());
+        List<String> voters = Voters.idsOf(division.getRaftConf().getCurrentPeers());
         boolean starting = division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
         return voters.isEmpty() || starting ? votersAtStart : voters;
     }
 
     List<String> formerVoters() {
-        return idsOf(division.getRaftConf().getPreviousPeers());
+        return Voters.idsOf(division.getRaftConf().getPreviousPeers());
     }
 
-    private static List<String> idsOf(Collection<RaftPeer> peers) {
-        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    /** Those that the map wants, or the voters if it doesn't say. */
+    List<String> wantedVoters() {
+        return map.membership().map(Membership::voters).orElseGet(this::voters);
+    }
+
+    /** All that vote, still vote, or are to vote. */
+    List<String> listed() {
+        return Stream.of(voters(), formerVoters(), wantedVoters())
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Empty while a change is under way. */
+    List<String> settledVoters() {
+        List<String> voters = Voters.idsOf(machine.settledVoters());
+        return changeOfVoters.isDone() && voters.equals(voters()) ? voters : List.of();
     }
 
     /** Fails in the moment in which the voters change, since Ratis can't start from between two lists. */
@@ -284,7 +304,7 @@ final class RaftRun implements AutoCloseable {
 
     /** For a run that has been closed. Empty for a member that doesn't vote, or whose voters were changing. */
     Optional<Promises> promises() {
-        return idsOf(machine.settledVoters()).contains(server.getId().toString())
+        return Voters.idsOf(machine.settledVoters()).contains(server.getId().toString())
                 ? Optional.of(
                         new Promises(admission(), term(), division.getRaftLog().getFlushIndex()))
                 : Optional.empty();

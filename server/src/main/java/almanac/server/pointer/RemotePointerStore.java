@@ -2,7 +2,6 @@ package almanac.server.pointer;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
-import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -34,7 +33,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     private final String shareQuery;
     private final EntryQueue entries;
     private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
-    private volatile ClusterConfig cluster;
+    private final Contacts contacts;
     private volatile boolean closed;
 
     /** Its feed gives the whole map. */
@@ -45,16 +44,17 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     /** Its feed gives the {@linkplain almanac.engine.catalog.Shares share} of {@code holder}, if there is one. */
     public RemotePointerStore(ClusterConfig cluster, PeerNetwork network, @Nullable String holder) {
         this.shareQuery = holder == null ? "" : "&holder=" + URLEncoder.encode(holder, StandardCharsets.UTF_8);
-        this.cluster = cluster;
+
         this.calls = new MemberCalls(network);
-        LeaderRoute route = new LeaderRoute(() -> this.cluster.with(Role.POINTER), calls);
-        this.feed = new FeedRoute(() -> this.cluster, calls, route);
+        this.contacts = new Contacts(cluster, calls);
+        LeaderRoute route = new LeaderRoute(contacts, calls);
+        this.feed = new FeedRoute(contacts::given, calls, route);
         this.entries = new EntryQueue(route, feed::noteCommitted);
     }
 
-    /** Takes in a changed cluster.json. */
+    /** Takes in other members and seeds. */
     public void learn(ClusterConfig changed) {
-        cluster = changed;
+        contacts.learn(changed);
     }
 
     /** Swaps that take more than 16 MiB together go as several entries, one after the other. */
@@ -102,7 +102,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
 
     /** Any member will do, which spreads a crowd of readers and mostly spares the leader. */
     private CompletableFuture<Changes> resync(long leastRevision) {
-        List<NodeConfig> order = new ArrayList<>(cluster.with(Role.POINTER));
+        List<NodeConfig> order = new ArrayList<>(contacts.all());
         Collections.shuffle(order);
         String uri = Wire.RESYNC + "?least=" + leastRevision + shareQuery;
         CompletableFuture<Changes> answer = new CompletableFuture<>();

@@ -7,13 +7,14 @@ import java.util.List;
 /**
  * What a member says of itself.
  *
- * @param listed the members in its cluster.json
- * @param voters those of its group if it runs, and otherwise the same
+ * @param listed if it runs, all that vote or are to vote; if it waits, those that a cold start from its log must wait for
+ * @param voters those of its group, or of the group that such a cold start would found
  * @param ticket random, and new for each process and each run; an invitation to a new group names one
  * @param position what it has applied if it runs, and the end of its log if it waits
  * @param forced whether the operator has told it not to wait for absent members
  * @param invited if it founded its group, the tickets of those who may enter with no barrier
  * @param turn its place in the queue of founders: 0, unless it has tried to found a group and not been ready since
+ * @param epoch that of the members in its map if it runs, and otherwise 0
  */
 record Report(
         String id,
@@ -27,8 +28,9 @@ record Report(
         boolean ready,
         boolean forced,
         List<Long> invited,
-        long turn) {
-    private static final int FORMAT_VERSION = 3;
+        long turn,
+        long epoch) {
+    private static final int FORMAT_VERSION = 4;
 
     enum Phase {
         /** Reading its disk, fetching an image, starting or stopping. */
@@ -52,6 +54,7 @@ record Report(
                 in.flag(),
                 in.flag(),
                 in.list(Decoder::number),
+                in.number(),
                 in.number());
     }
 
@@ -62,6 +65,7 @@ record Report(
         position.write(out).number(term).flag(leads).flag(ready).flag(forced);
         return out.list(invited, (invitee, _) -> out.number(invitee))
                 .number(turn)
+                .number(epoch)
                 .toBytes();
     }
 

@@ -4,7 +4,7 @@ import almanac.server.config.NodeConfig;
 import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The pointer nodes in a member's cluster.json, for a caller whose own file is older. */
+/** The pointer nodes that a member knows, for a caller that knows fewer. */
 record Roll(List<NodeConfig> members) {
     static Roll read(byte[] bytes) {
         return JsonMapper.shared().readValue(bytes, Roll.class);

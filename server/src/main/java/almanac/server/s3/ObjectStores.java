@@ -1,12 +1,10 @@
 package almanac.server.s3;
 
-import almanac.engine.core.Role;
 import almanac.engine.port.Troubles;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.identity.StoreMarks;
 import almanac.server.identity.StoreNodeMarks;
-import almanac.server.identity.Witnesses;
 import almanac.server.net.PeerNetwork;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ReplicatedObjectStore;
@@ -39,10 +37,8 @@ public final class ObjectStores {
     }
 
     /** The marks of a store that {@link #open} gave. */
-    public static StoreMarks marksOf(CompressingStore store, ClusterConfig cluster, Witnesses witnesses) {
-        return store.plain() instanceof S3ObjectStore bucket
-                ? bucket.mark()
-                : new StoreNodeMarks(cluster.with(Role.STORE), witnesses);
+    public static StoreMarks marksOf(CompressingStore store, StoreNodeMarks ofNodes) {
+        return store.plain() instanceof S3ObjectStore bucket ? bucket.mark() : ofNodes;
     }
 
     public static boolean usesS3(ClusterConfig cluster) {

@@ -3,6 +3,7 @@ package almanac.server.store;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.port.StoreEpoch;
 import almanac.server.disk.Seal;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
@@ -42,17 +43,17 @@ final class Broadcasts {
         return done.thenAccept(all -> {});
     }
 
-    CompletableFuture<Long> repairLagMillis() {
-        return placement.nodes().stream()
+    CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
+        return epoch.sources().stream()
+                .map(placement::node)
                 .map(replica -> line.post(replica.node(), Wire.LAG, Buffer.buffer(), Patience.with(Lane.BULK, replica))
-                        .thenApply(answer -> lagOf(replica, Wire.REPAIR_LAG.decode(answer))))
+                        .thenApply(answer -> lagOf(replica, epoch, Wire.REPAIR_LAG.decode(answer))))
                 .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
     }
 
-    private long lagOf(Replica replica, Wire.RepairLag lag) {
-        if (!lag.nodes().equals(placement.ids())) {
-            throw ErrorCode.UNAVAILABLE.because("store node " + replica.node().id() + " uses the stores " + lag.nodes()
-                    + "; run `almanac cluster restart --changed`");
+    private static long lagOf(Replica replica, StoreEpoch epoch, Wire.RepairLag lag) {
+        if (lag.fence() != epoch.number()) {
+            throw ErrorCode.UNAVAILABLE.because("store node " + replica.node().id() + " is in another epoch");
         }
         return lag.millis();
     }
@@ -108,9 +109,8 @@ final class Broadcasts {
             Set<String> possible = new TreeSet<>(counted);
             pending.forEach(other -> possible.add(other.node().id()));
             if (!placement.isCoveredBy(possible)) {
-                result.completeExceptionally(
-                        ErrorCode.UNAVAILABLE.because("objects may lie only on other store nodes than " + possible
-                                + "; start those, and finish any change of the stores"));
+                result.completeExceptionally(ErrorCode.UNAVAILABLE.because(
+                        "objects may lie only on other store nodes than " + possible + "; start those"));
             } else if (placement.isCoveredBy(counted)) {
                 finishUnlessAwaited();
             }

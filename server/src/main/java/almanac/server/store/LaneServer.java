@@ -25,10 +25,12 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ final class LaneServer implements AutoCloseable {
             BooleanSupplier inDoubt,
             BooleanSupplier vouches,
             Missed missed,
+            LongSupplier fence,
             Supplier<Wire.RepairLag> lag) {}
 
     interface Puller {
@@ -151,7 +154,21 @@ final class LaneServer implements AutoCloseable {
 
     /** Whether what this node lacks proves anything. Without a mark it may stand in for the folder that the caller knew. */
     private boolean vouchesTo(HttpServerRequest request) {
-        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.vouches.getAsBoolean();
+        return (network.era() != null || !PeerNetwork.expectsMark(request))
+                && !isFenced(request)
+                && node.vouches.getAsBoolean();
+    }
+
+    private boolean isFenced(HttpServerRequest request) {
+        return Long.parseLong(Objects.requireNonNullElse(request.getHeader(Wire.EPOCH), "0")) < node.fence.getAsLong();
+    }
+
+    /** Asked after the change, so that every put which succeeds in an old epoch was here before the fence. */
+    private Buffer confirm(HttpServerRequest request) {
+        if (isFenced(request)) {
+            throw ErrorCode.UNAVAILABLE.because("the list of stores has changed");
+        }
+        return Buffer.buffer();
     }
 
     private Buffer answer(HttpServerRequest request, Buffer body) throws IOException {
@@ -173,15 +190,15 @@ final class LaneServer implements AutoCloseable {
             }
             case Wire.LAG -> {
                 Wire.RepairLag lag = node.lag.get();
-                yield Wire.REPAIR_LAG.encode(ready ? lag : new Wire.RepairLag(lag.nodes(), Long.MAX_VALUE));
+                yield Wire.REPAIR_LAG.encode(ready ? lag : new Wire.RepairLag(lag.fence(), Long.MAX_VALUE));
             }
             case Wire.DELETE -> {
                 node.objects.delete(Wire.NAMES.decode(body));
-                yield Buffer.buffer();
+                yield confirm(request);
             }
             case Wire.PULL -> {
                 node.puller.pull(Wire.PULLED.decode(body));
-                yield Buffer.buffer();
+                yield confirm(request);
             }
             case Wire.VERIFY -> {
                 Wire.NAMES.decode(body).forEach(name -> node.reads.verify(name, bytes -> {}));
@@ -236,7 +253,7 @@ final class LaneServer implements AutoCloseable {
                             request,
                             () -> node.objects
                                     .saveSmall(name, Wire.view(body), purpose, old -> true)
-                                    .whenComplete((done, failure) -> finish(request, failure))));
+                                    .whenComplete((done, failure) -> finishPut(request, failure))));
             return;
         }
         IncomingBody body = new IncomingBody(request.connection(), millis -> millis > MAX_SENDER_PAUSE_MILLIS);
@@ -257,7 +274,7 @@ final class LaneServer implements AutoCloseable {
                 try (body) {
                     node.objects.saveLarge(name, body, purpose, old -> true);
                 }
-                finish(request, null);
+                finishPut(request, null);
             }));
         } catch (RejectedExecutionException e) {
             body.abort();
@@ -314,11 +331,16 @@ final class LaneServer implements AutoCloseable {
         }
     }
 
-    private static void finish(HttpServerRequest request, @Nullable Throwable failure) {
-        reply(
-                request,
-                failure == null ? 200 : codeOf(AlmanacException.unwrap(failure)).status(),
-                Buffer.buffer());
+    private void finishPut(HttpServerRequest request, @Nullable Throwable failure) {
+        if (failure == null) {
+            guarded(request, () -> reply(request, 200, confirm(request)));
+        } else {
+            finish(request, failure);
+        }
+    }
+
+    private static void finish(HttpServerRequest request, Throwable failure) {
+        reply(request, codeOf(AlmanacException.unwrap(failure)).status(), Buffer.buffer());
     }
 
     private static void reply(HttpServerRequest request, int status, Buffer body) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.StoreEpoch;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Context;
@@ -68,6 +69,7 @@ final class Line {
     private final Context context;
     private final HttpClient client;
     private volatile boolean closed;
+    private volatile String epoch = "0";
 
     Line(Vertx loops, Lane lane, PeerNetwork network) {
         this(loops, lane, network, node -> requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort()));
@@ -164,7 +166,8 @@ final class Line {
             calls.remove(call);
             sender.set((request, ended) -> request.reset());
         });
-        RequestOptions options = network.request(method, node.host(), port.applyAsInt(node), path);
+        RequestOptions options = network.request(method, node.host(), port.applyAsInt(node), path)
+                .putHeader(Wire.EPOCH, epoch);
         if (lane == Lane.PROMPT) {
             // Calls that queue for a frozen node leave the queue before its connections are given up. Otherwise each
             // would then open a connection, all at once, on the loop that the other nodes' calls need.
@@ -236,5 +239,10 @@ final class Line {
                 }
             }
         }
+    }
+
+    /** From now on, each call names this epoch of the stores. */
+    void enter(StoreEpoch next) {
+        epoch = Long.toString(next.number());
     }
 }

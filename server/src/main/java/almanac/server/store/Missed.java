@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The objects that peers hold and this node should, but had no room to catch up on. It can't tell a refused put among them from
+ * The objects that peers hold and this node should, but had no room to catch up on, or held only under a former list. It can't tell a refused put among them from
  * a saved one, so it calls none of them absent, and lists them all. Any thread.
  */
 record Missed(Supplier<Stream<PeerFollower>> followers) {
@@ -16,17 +16,16 @@ record Missed(Supplier<Stream<PeerFollower>> followers) {
         return followers
                 .get()
                 .anyMatch(follower ->
-                        follower.missed(name, name::equals).findAny().isPresent());
+                        follower.missed(name, name::equals, 1).findAny().isPresent());
     }
 
     /** What the catalog lists, and a {@link Seal#standIn} for each missed object that it has no copy of. */
     List<Seal> listWith(Catalog catalog, String prefix, String after, int limit) {
-        String from = after.compareTo(prefix) < 0 ? prefix : after;
+        // No name lies between one and the same with a zero after it.
+        String from = after.compareTo(prefix) < 0 ? prefix : after + "\0";
         TreeMap<String, Seal> seals = new TreeMap<>();
         for (PeerFollower follower : followers.get().toList()) {
-            follower.missed(from, name -> name.startsWith(prefix))
-                    .filter(seal -> !seal.name().equals(after))
-                    .limit(limit)
+            follower.missed(from, name -> name.startsWith(prefix), limit)
                     .forEach(seal -> seals.put(seal.name(), seal.standIn()));
         }
         catalog.list(prefix, after, limit).forEach(seal -> seals.put(seal.name(), seal));

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pass over a peer with {@link HiddenRecords} in doubt makes the node ready, but proves no absence. The reconciliation goes on
  * until the doubt has ended. A node that had reconciled before the doubt began has lost nothing since, so its word stands.
+ *
+ * <p>For the same reason its word stands when the list changes. It makes a new pass then, and has no lag to report until that ends.
  */
 final class PeerFollower {
     /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
@@ -40,10 +44,14 @@ final class PeerFollower {
      */
     private record Comparison(int round, NavigableMap<String, Seal> missed, boolean partial) {}
 
+    /** Under that {@linkplain Placement#listNumber list}, this node has its share of all that the peer held at that time. */
+    private record Level(int listNumber, long asOfNanos) {}
+
     private final Replica peer;
     private final Line line;
     private final PeerCopies copies;
-    private final Predicate<String> belongsHere;
+    private final Supplier<Placement> placement;
+    private final String self;
     private final long settleMillis;
     private Wire.Cursor cursor = Wire.Cursor.START;
     private Wire.@Nullable Arrivals unfinished;
@@ -55,7 +63,11 @@ final class PeerFollower {
 
     private NavigableMap<String, Seal> missedSoFar = new TreeMap<>();
 
-    private volatile long levelAsOfNanos;
+    private int passListNumber;
+    /** What this node lacks and need not copy, but may have saved under a former list before its start. */
+    private final NavigableMap<String, Seal> formerShare = new ConcurrentSkipListMap<>();
+
+    private volatile @Nullable Level level;
     /** How often the reconciliation has been asked for. */
     private final AtomicInteger wanted = new AtomicInteger(1);
 
@@ -65,21 +77,29 @@ final class PeerFollower {
     private volatile @Nullable Long askedNanos;
 
     /** @param settleMillis how long a put gets to arrive here by itself */
-    PeerFollower(Replica peer, Line line, PeerCopies copies, Predicate<String> belongsHere, long settleMillis) {
+    PeerFollower(
+            Replica peer, Line line, PeerCopies copies, Supplier<Placement> placement, String self, long settleMillis) {
         this.peer = peer;
         this.line = line;
         this.copies = copies;
-        this.belongsHere = belongsHere;
+        this.placement = placement;
+        this.self = self;
         this.settleMillis = settleMillis;
     }
 
     /** Blocks until this node has all that the peer shows, or must wait for something. */
     void catchUp() throws IOException {
+        Placement now = placement.get();
+        if (now.epoch().former().isEmpty()) {
+            formerShare.clear();
+        }
         if (begun != wanted.get()
+                || passListNumber != now.listNumber()
                 || (isFullyReconciled()
                         && unfinished == null
                         && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
             begun = wanted.get();
+            passListNumber = now.listNumber();
             beginPass();
         }
         Wire.Arrivals page;
@@ -88,8 +108,15 @@ final class PeerFollower {
             page = unfinished != null ? unfinished : nextPage();
             unfinished = page;
             lacking = page.seals().stream()
-                    .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
+                    .filter(seal -> copies.wants(seal) && now.holds(self, seal.name()))
                     .toList();
+            if (!isFullyReconciled()) {
+                page.seals().stream()
+                        .filter(seal -> now.heldFormerly(self, seal.name())
+                                && !now.holds(self, seal.name())
+                                && copies.wants(seal))
+                        .forEach(seal -> formerShare.put(seal.name(), seal));
+            }
             askedNanos = null;
             if (!copyLacking()) {
                 return;
@@ -99,7 +126,7 @@ final class PeerFollower {
             cursor = page.reached();
             if (!page.partial()
                     && (cursor.arrival() == page.lastArrival() || page.seals().size() < Wire.MAX_PAGE)) {
-                levelAsOfNanos = pageAsOfNanos;
+                level = new Level(passListNumber, pageAsOfNanos);
             }
             if (cursor.arrival() == page.lastArrival()) {
                 endPass(page.partial() && !isFullyReconciled());
@@ -174,11 +201,23 @@ final class PeerFollower {
         return compared.partial;
     }
 
-    /** The peer's objects that this node had no room for and still lacks, in order, from a name on. Any thread. */
-    Stream<Seal> missed(String from, Predicate<String> isInRange) {
-        return compared.missed.tailMap(from, true).values().stream()
-                .takeWhile(seal -> isInRange.test(seal.name()))
-                .filter(copies::wants);
+    /** The peer's objects that this node may once have saved and still lacks, from a name on. They include the first so many. Any thread. */
+    Stream<Seal> missed(String from, Predicate<String> isInRange, long limit) {
+        return Stream.of(compared.missed, formerShare)
+                .flatMap(seals -> seals.tailMap(from, true).values().stream()
+                        .takeWhile(seal -> isInRange.test(seal.name()))
+                        .filter(copies::wants)
+                        .limit(limit));
+    }
+
+    /** For a peer that can't have shared a put with this node before this process started. */
+    void excuse() {
+        compared = new Comparison(wanted.get(), Collections.emptyNavigableMap(), false);
+    }
+
+    /** Whether the peer may have the only replica of an object that this node has lost. */
+    boolean isNeeded() {
+        return !isFullyReconciled() || missed("", _ -> true, 1).findAny().isPresent();
     }
 
     /** Any thread. */
@@ -186,11 +225,16 @@ final class PeerFollower {
         wanted.incrementAndGet();
     }
 
-    /** This node has its share of all that the peer held so long ago. */
-    long lagMillis() {
-        return isFullyReconciled()
-                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1
+    /** Under that list, this node has its share of all that the peer held so long ago. */
+    long lagMillis(int listNumber) {
+        Level last = level;
+        return isFullyReconciled() && last != null && last.listNumber == listNumber
+                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.asOfNanos) + 1
                 : Long.MAX_VALUE;
+    }
+
+    Replica peer() {
+        return peer;
     }
 
     /** Whether this node can't tell what it lacks of the peer's objects. */
@@ -218,6 +262,6 @@ final class PeerFollower {
                 ? 0
                 : Math.max(
                         lacking.stream().filter(copies::wants).count(),
-                        missed("", _ -> true).count());
+                        compared.missed.values().stream().filter(copies::wants).count());
     }
 }

@@ -1,74 +1,96 @@
 package almanac.server.store;
 
-import almanac.engine.cluster.Zones;
-import almanac.engine.core.Role;
+import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Arrays;
+import almanac.server.config.NodeConfig;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Which store nodes hold an object, by rendezvous hashing and in different zones, and how many of them make a majority. */
+/** Which store nodes hold an object in one epoch, and how many of them make a majority. */
 final class Placement {
-    private static final Hasher64 HASH = Hashing.komihash5_0();
-
-    private final List<Replica> nodes;
+    private final StoreEpoch epoch;
     private final List<String> ids;
-    private final long[] seeds;
-    private final boolean hasZones;
-    private volatile StoreNodes.OtherLists others = StoreNodes.OtherLists.NONE;
+    private final Map<String, Replica> byId = new LinkedHashMap<>();
+    private final List<Replica> nodes;
+    private final List<Replica> unlisted;
+    private final Rendezvous<Replica> listed;
+    private final List<Rendezvous<String>> former;
+    private final int listNumber;
 
-    Placement(ClusterConfig cluster) {
-        nodes = cluster.with(Role.STORE).stream().map(Replica::new).toList();
-        if (nodes.isEmpty()
-                || nodes.stream()
-                        .anyMatch(each ->
-                                each.node().storePort() == null || each.node().bulkPort() == null)) {
+    /** What has been seen of each node carries over from the placement before, if there is one. */
+    Placement(ClusterConfig cluster, @Nullable Placement before) {
+        epoch = cluster.stores();
+        ids = epoch.list();
+        List<NodeConfig> members = cluster.named(epoch.ids());
+        if (ids.isEmpty() || members.stream().anyMatch(node -> node.storePort() == null || node.bulkPort() == null)) {
             throw new IllegalArgumentException("cluster.json needs store nodes, each with store_port and bulk_port");
         }
-        ids = cluster.storeList();
-        hasZones = nodes.stream().anyMatch(each -> each.node().zone() != null);
-        seeds = nodes.stream()
-                .mapToLong(each -> HASH.hashCharsToLong(each.node().id()))
-                .toArray();
+        for (NodeConfig node : members) {
+            Replica known = before == null ? null : before.byId.get(node.id());
+            byId.put(node.id(), known != null && known.isAt(node) ? known : new Replica(node));
+        }
+        epoch.lost().forEach(byId::remove);
+        nodes = List.copyOf(byId.values());
+        unlisted = nodes.stream().filter(each -> !has(each.node().id())).toList();
+        listed = new Rendezvous<>(ids, this::node);
+        former = epoch.former().stream()
+                .map(list -> new Rendezvous<>(list, id -> id))
+                .toList();
+        listNumber = before == null ? 0 : before.listNumber + (before.ids.equals(ids) ? 0 : 1);
     }
 
+    StoreEpoch epoch() {
+        return epoch;
+    }
+
+    /** Rises whenever this process takes in another list. */
+    int listNumber() {
+        return listNumber;
+    }
+
+    /** Those of every list, unless they are lost. */
     List<Replica> nodes() {
         return nodes;
     }
 
+    /** Whether the present list has the node. */
     boolean has(String id) {
-        return nodes.stream().anyMatch(each -> each.node().id().equals(id));
+        return StoreEpoch.idsIn(ids).contains(id);
     }
 
     Replica node(String id) {
-        return nodes.stream()
-                .filter(each -> each.node().id().equals(id))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(id + " is not a store node here"));
+        Replica node = byId.get(id);
+        if (node == null) {
+            throw new IllegalArgumentException(id + " is not a store node here");
+        }
+        return node;
     }
 
     /** Every node, in the object's order of preference. The first {@link #replicas} are to hold it. */
     List<Replica> ranked(String name) {
-        long hash = HASH.hashCharsToLong(name);
-        long[] scores = new long[seeds.length];
-        Replica[] ranked = new Replica[seeds.length];
-        for (int node = 0; node < seeds.length; node++) {
-            long score = HASH.hashLongLongToLong(hash, seeds[node]);
-            int place = node;
-            for (; place > 0 && scores[place - 1] < score; place--) {
-                scores[place] = scores[place - 1];
-                ranked[place] = ranked[place - 1];
-            }
-            scores[place] = score;
-            ranked[place] = nodes.get(node);
-        }
-        List<Replica> byScore = Arrays.asList(ranked);
-        return hasZones ? Zones.spread(byScore, each -> each.node().zoneOrNone()) : byScore;
+        List<Replica> ranked = listed.ranked(name);
+        return unlisted.isEmpty()
+                ? ranked
+                : Stream.concat(ranked.stream(), unlisted.stream()).toList();
+    }
+
+    boolean holds(String id, String name) {
+        return holders(name).contains(byId.get(id));
+    }
+
+    /** Whether a put under a former list may have counted on the node. */
+    boolean heldFormerly(String id, String name) {
+        return former.stream()
+                .anyMatch(list -> list.ranked(name).stream()
+                        .limit(StoreNodes.MAX_REPLICAS)
+                        .anyMatch(id::equals));
     }
 
     List<Replica> holders(String name) {
@@ -76,11 +98,11 @@ final class Placement {
     }
 
     int replicas() {
-        return Math.min(StoreNodes.MAX_REPLICAS, nodes.size());
+        return Math.min(StoreNodes.MAX_REPLICAS, ids.size());
     }
 
     int majority() {
-        return StoreNodes.majority(nodes.size());
+        return StoreNodes.majority(ids.size());
     }
 
     /** So many of an object's holders lack it only if no majority saved it. */
@@ -91,29 +113,24 @@ final class Placement {
     /** Whether every object has a majority of holders that pass the test. */
     boolean hasMajorities(Predicate<Replica> test) {
         return nodes.stream().allMatch(test)
-                || StoreNodes.mostReplicasOutside(
-                                nodes.stream()
-                                        .filter(test)
-                                        .map(each -> each.node().id())
-                                        .collect(Collectors.toSet()),
-                                ids)
-                        < provesMissing();
+                || StoreNodes.haveMajorities(
+                        nodes.stream()
+                                .filter(test)
+                                .map(each -> each.node().id())
+                                .collect(Collectors.toSet()),
+                        ids);
     }
 
     /** Whether the nodes include a member of every majority, of this list and of any other that is in use. */
     boolean isCoveredBy(Set<String> answered) {
-        return StoreNodes.covers(answered, ids) && others.areCoveredBy(answered);
+        return epoch.isCoveredBy(answered);
     }
 
     List<String> ids() {
         return ids;
     }
 
-    StoreNodes.OtherLists others() {
-        return others;
-    }
-
-    void heed(StoreNodes.OtherLists lists) {
-        others = lists;
+    boolean areFormerListsCoveredBy(Set<String> answered) {
+        return epoch.former().stream().allMatch(list -> StoreNodes.covers(answered, list));
     }
 }

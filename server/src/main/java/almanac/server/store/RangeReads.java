@@ -1,7 +1,5 @@
 package almanac.server.store;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.disk.ObjectRules;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +64,7 @@ final class RangeReads {
 
     private final Line line;
     private final Lane lane;
-    private final Placement placement;
+    private final Supplier<Placement> placement;
     private final Map<Replica, Outbox> outboxes = new HashMap<>();
     private final Set<Get> open = ConcurrentHashMap.newKeySet();
     private final Queue<Get> submitted = new ConcurrentLinkedQueue<>();
@@ -74,11 +73,11 @@ final class RangeReads {
     private long lastAnswerNanos = System.nanoTime();
     private volatile boolean closed;
 
-    RangeReads(Line line, Lane lane, Placement placement) {
+    RangeReads(Line line, Lane lane, Supplier<Placement> placement) {
         this.line = line;
         this.lane = lane;
         this.placement = placement;
-        placement.nodes().forEach(replica -> outboxes.put(replica, new Outbox()));
+
         line.every(250, this::expire);
     }
 
@@ -86,7 +85,7 @@ final class RangeReads {
         if (open.size() >= MAX_OPEN_GETS) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("too many reads wait; try again"));
         }
-        Get get = new Get(range, new Search(placement, range.name()));
+        Get get = new Get(range, new Search(placement.get(), range.name()));
         open.add(get);
         submitted.add(get);
         if (closed) {
@@ -143,7 +142,7 @@ final class RangeReads {
     }
 
     private void flush() {
-        for (Replica replica : placement.nodes()) {
+        for (Replica replica : List.copyOf(outboxes.keySet())) {
             Outbox outbox = outbox(replica);
             while (outbox.inFlight < REQUESTS_IN_FLIGHT && !(outbox.waiting.isEmpty() && outbox.overtaken.isEmpty())) {
                 send(replica, outbox);
@@ -256,6 +255,6 @@ final class RangeReads {
     }
 
     private Outbox outbox(Replica replica) {
-        return requireNonNull(outboxes.get(replica));
+        return outboxes.computeIfAbsent(replica, _ -> new Outbox());
     }
 }

@@ -4,7 +4,9 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** What a client has lately seen of one store node. It steers requests, and never decides an outcome. */
 final class Replica {
@@ -32,8 +34,8 @@ final class Replica {
         this.node = node;
     }
 
-    static void watch(List<Replica> replicas, Line promptLine) {
-        Runnable probeAll = () -> replicas.forEach(replica -> replica.probe(promptLine));
+    static void watch(Supplier<List<Replica>> replicas, Line promptLine) {
+        Runnable probeAll = () -> replicas.get().forEach(replica -> replica.probe(promptLine));
         promptLine.execute(probeAll);
         promptLine.every(PROBE_MILLIS, probeAll);
     }
@@ -63,6 +65,13 @@ final class Replica {
 
     NodeConfig node() {
         return node;
+    }
+
+    /** Whether calls to this node, as it is now described, go where they went. */
+    boolean isAt(NodeConfig described) {
+        return node.host().equals(described.host())
+                && Objects.equals(node.storePort(), described.storePort())
+                && Objects.equals(node.bulkPort(), described.bulkPort());
     }
 
     /** For how long probes have gone unanswered. */

@@ -1,6 +1,7 @@
 package almanac.server.store;
 
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.ObjectRules;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     /** Large puts in flight. Each more lengthens the queue that edits meet on the store nodes' links. */
     private static final int PUTS_FOR_EACH_NODE = 2;
 
-    private final Placement placement;
+    private volatile Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
     private final Line promptPuts;
@@ -33,14 +36,14 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final AtomicInteger turn = new AtomicInteger();
     private final RangeReads promptReads;
     private final RangeReads bulkReads;
-    private final Broadcasts broadcasts;
+
     private final Turns largePuts;
     private final ExecutorService sealers = Threads.pool("store-seal", 4);
     private final ExecutorService streams = Threads.pool("store-stream", 16);
 
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network) {
         int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-        placement = new Placement(cluster);
+        placement = new Placement(cluster, null);
         promptLoops = PeerNetwork.eventLoops(2);
         bulkLoops = PeerNetwork.eventLoops(transferLoops + 1);
         promptPuts = new Line(promptLoops, Lane.PROMPT, network);
@@ -49,12 +52,47 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         transfers = Stream.generate(() -> new Line(bulkLoops, Lane.BULK, network))
                 .limit(transferLoops)
                 .toList();
-        promptReads = new RangeReads(promptGets, Lane.PROMPT, placement);
-        bulkReads = new RangeReads(bulkCalls, Lane.BULK, placement);
+        promptReads = new RangeReads(promptGets, Lane.PROMPT, () -> placement);
+        bulkReads = new RangeReads(bulkCalls, Lane.BULK, () -> placement);
         largePuts = new Turns(
                 cluster.spansHosts() ? PUTS_FOR_EACH_NODE * placement.nodes().size() : Integer.MAX_VALUE);
-        broadcasts = new Broadcasts(bulkCalls, placement);
-        Replica.watch(placement.nodes(), promptGets);
+        learn(cluster);
+        Replica.watch(() -> placement.nodes(), promptGets);
+    }
+
+    @Override
+    public synchronized void learn(ClusterConfig cluster) {
+        placement = new Placement(cluster, placement);
+        lines().forEach(line -> line.enter(cluster.stores()));
+    }
+
+    private Stream<Line> lines() {
+        return Stream.concat(Stream.of(promptPuts, promptGets, bulkCalls), transfers.stream());
+    }
+
+    /**
+     * Requests name the latest epoch, whichever placement chose their nodes. So a call that an epoch began during proves
+     * nothing, and is made again.
+     */
+    private <T> CompletableFuture<T> inOneEpoch(Function<Placement, CompletableFuture<T>> call) {
+        Placement used = placement;
+        CompletableFuture<T> outcome = call.apply(used);
+        return outcome.handle((_, _) -> isPast(used)).thenCompose(isPast -> isPast ? inOneEpoch(call) : outcome);
+    }
+
+    /** The same for a read, whose bytes are right in any epoch. */
+    private <T> CompletableFuture<T> search(Supplier<CompletableFuture<T>> read) {
+        Placement used = placement;
+        return read.get()
+                .exceptionallyCompose(failure -> isPast(used) ? search(read) : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean isPast(Placement used) {
+        return used.epoch().number() != placement.epoch().number();
+    }
+
+    private CompletableFuture<byte[]> read(Wire.Range range, Lane lane) {
+        return search(() -> (lane == Lane.PROMPT ? promptReads : bulkReads).get(range));
     }
 
     @Override
@@ -69,33 +107,34 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     private CompletableFuture<Void> put(String name, byte[] content, Lane lane, @Nullable Relief relief) {
         ObjectRules.checkRange(name, 0, content.length);
-        return placement.others().putsMayStart().thenCompose(_ -> putNow(name, content, lane, relief));
+        return inOneEpoch(used -> putNow(used, name, content, lane, relief));
     }
 
-    private CompletableFuture<Void> putNow(String name, byte[] content, Lane lane, @Nullable Relief relief) {
+    private CompletableFuture<Void> putNow(
+            Placement used, String name, byte[] content, Lane lane, @Nullable Relief relief) {
         Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
         // Checksums of a small object take microseconds, less than a change of thread.
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
         return Threads.submit(
-                        here ? Runnable::run : sealers,
-                        () -> new MajorityPut(line, lane, relief, placement, name, content))
+                        here ? Runnable::run : sealers, () -> new MajorityPut(line, lane, relief, used, name, content))
                 .thenCompose(put -> here ? put.start() : largePuts.take(put::start));
     }
 
     @Override
     public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
         ObjectRules.checkRange(name, offset, length);
-        RangeReads reads = lane == Lane.PROMPT ? promptReads : bulkReads;
+
         if (length <= Wire.MAX_READ_BYTES) {
-            return reads.get(new Wire.Range(name, (int) offset, length));
+            return read(new Wire.Range(name, (int) offset, length), lane);
         }
         byte[] whole = new byte[length];
         List<CompletableFuture<Void>> pieces = new ArrayList<>();
         for (int next = 0; next < length; next += Wire.MAX_READ_BYTES) {
             int start = next;
-            pieces.add(
-                    reads.get(new Wire.Range(name, (int) offset + start, Math.min(Wire.MAX_READ_BYTES, length - start)))
-                            .thenAccept(piece -> System.arraycopy(piece, 0, whole, start, piece.length)));
+            pieces.add(read(
+                            new Wire.Range(name, (int) offset + start, Math.min(Wire.MAX_READ_BYTES, length - start)),
+                            lane)
+                    .thenAccept(piece -> System.arraycopy(piece, 0, whole, start, piece.length)));
         }
         return CompletableFuture.allOf(pieces.toArray(CompletableFuture[]::new)).thenApply(done -> whole);
     }
@@ -103,28 +142,29 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     @Override
     public CompletableFuture<byte[]> getUnpacked(String name, int offset, int length, Lane lane) {
         ObjectRules.checkRange(name, offset, length);
-        return (lane == Lane.PROMPT ? promptReads : bulkReads).get(Wire.Range.unpacked(name, offset, length));
+        return read(Wire.Range.unpacked(name, offset, length), lane);
     }
 
     @Override
     public CompletableFuture<Void> stream(String name, long length, Sink sink) {
         ObjectRules.checkRange(name, 0, length);
-        return Threads.submit(streams, () -> {
+        return search(() -> Threads.submit(streams, () -> {
             streamFromAny(name, length, sink);
             return null;
-        });
+        }));
     }
 
     @Override
     public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
         ObjectRules.checkListing(prefix, limit);
-        return broadcasts.list(prefix, after, limit);
+        return inOneEpoch(used -> new Broadcasts(bulkCalls, used).list(prefix, after, limit));
     }
 
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);
-        return broadcasts.delete(List.copyOf(names));
+        List<String> all = List.copyOf(names);
+        return inOneEpoch(used -> new Broadcasts(bulkCalls, used).delete(all));
     }
 
     @Override
@@ -133,18 +173,9 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     }
 
     @Override
-    public List<String> ids() {
-        return placement.ids();
-    }
-
-    @Override
-    public void heed(OtherLists others) {
-        placement.heed(others);
-    }
-
-    @Override
-    public CompletableFuture<Long> repairLagMillis() {
-        return broadcasts.repairLagMillis();
+    public CompletableFuture<Long> repairLagMillis(StoreEpoch epoch) {
+        return CompletableFuture.completedFuture(epoch)
+                .thenCompose(new Broadcasts(bulkCalls, placement)::repairLagMillis);
     }
 
     /** True while every object still has a majority of holders with room. */
@@ -162,8 +193,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     public void close() {
         promptReads.close();
         bulkReads.close();
-        List.of(promptPuts, promptGets, bulkCalls).forEach(Line::close);
-        transfers.forEach(Line::close);
+        lines().forEach(Line::close);
         sealers.shutdown();
         streams.shutdown();
         PeerNetwork.close(promptLoops);

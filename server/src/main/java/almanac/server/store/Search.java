@@ -61,7 +61,7 @@ final class Search {
     boolean isProvenMissing() {
         return corrupt == 0
                 && holdersLacking >= placement.provesMissing()
-                && placement.others().areCoveredBy(lacking);
+                && placement.areFormerListsCoveredBy(lacking);
     }
 
     RuntimeException verdict() {

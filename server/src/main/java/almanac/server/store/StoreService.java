@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.HeapShares;
+import almanac.engine.members.Checkup;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
@@ -19,14 +21,15 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,11 +57,12 @@ public final class StoreService implements AutoCloseable {
     private final Vertx repairLoops;
     private final Line probes;
     private final Line repairs;
-    private final List<PeerFollower> followers;
-    private final Leavers leavers;
-    private final Placement placement;
+    private final StorePeers peers;
+    /** Those that have a thread. */
+    private final Set<PeerFollower> followed = ConcurrentHashMap.newKeySet();
+
     private final Upkeep upkeep;
-    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
     private final CountDownLatch closing = new CountDownLatch(1);
     private volatile boolean recovered;
     private volatile @Nullable String recoveryError;
@@ -73,13 +77,6 @@ public final class StoreService implements AutoCloseable {
             throws IOException {
         this.troubles = troubles;
         this.inDoubt = inDoubt;
-        placement = new Placement(cluster);
-        Replica self = placement.nodes().stream()
-                .filter(each -> each.node().id().equals(node.id()))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(node.id() + " is not a store node in cluster.json"));
-        List<Replica> peers =
-                placement.nodes().stream().filter(each -> !each.equals(self)).toList();
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
         objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), logs, troubles);
@@ -87,24 +84,23 @@ public final class StoreService implements AutoCloseable {
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);
         repairs = new Line(repairLoops, Lane.BULK, network);
-        Replica.watch(peers, probes);
+
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
-        Function<Replica, PeerFollower> follow = peer -> new PeerFollower(
-                peer, repairs, copies, name -> placement.holders(name).contains(self), 2 * settings.repairMillis());
-        followers = peers.stream().map(follow).toList();
-        leavers = new Leavers(probes, follow);
+        peers = new StorePeers(cluster, node.id(), repairs, copies, 2 * settings.repairMillis());
+        Replica.watch(() -> peers.followers().map(PeerFollower::peer).toList(), probes);
         LaneServer.Node served = new LaneServer.Node(
                 objects,
                 reads,
-                pull -> copies.pull(placement.node(pull.source()), pull.name()),
+                pull -> copies.pull(peers.placement().node(pull.source()), pull.name()),
                 () -> recovered,
                 inDoubt,
                 this::vouches,
-                new Missed(this::allFollowers),
-                () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
+                new Missed(peers::followers),
+                peers::fence,
+                peers::repairLag);
         prompt = new LaneServer(Lane.PROMPT, served, network);
         bulk = new LaneServer(Lane.BULK, served, network);
-        upkeep = new Upkeep(objects, reads, copies, placement, self, repairs);
+        upkeep = new Upkeep(objects, reads, copies, peers::placement, node.id(), repairs);
     }
 
     /**
@@ -149,27 +145,44 @@ public final class StoreService implements AutoCloseable {
      * one peer may have the only other copy of an object, so no peer can be left out.
      */
     public boolean isReady() {
-        return hasCompared() && allFollowers().allMatch(PeerFollower::isReconciled);
+        return hasCompared() && peers.followers().allMatch(PeerFollower::isReconciled);
     }
 
     /** The same, but for the objects that it has {@link Missed} for lack of room. */
     public boolean hasCompared() {
-        return recovered && !inDoubt.getAsBoolean() && allFollowers().allMatch(PeerFollower::hasCompared);
+        return recovered && !inDoubt.getAsBoolean() && peers.followers().allMatch(PeerFollower::hasCompared);
     }
 
     /** Whether it is ready, and read errors hide nothing that it may have yet to copy. */
     public boolean hasCaughtUp() {
-        return isReady() && allFollowers().allMatch(PeerFollower::isFullyReconciled);
+        return isReady() && peers.followers().allMatch(PeerFollower::isFullyReconciled);
     }
 
     /** The node is ready again only once it has copied what it lacks, as after a start. */
     public void reconcileAnew() {
-        allFollowers().forEach(PeerFollower::startOver);
+        peers.reconcileAnew();
     }
 
-    /** Takes the {@link Leavers} as they are now. Those that this node's list still has are its peers anyway. */
-    public void heedLeavers(List<NodeConfig> nodes) {
-        leavers.set(nodes.stream().filter(node -> !placement.has(node.id())).toList());
+    /** Takes in the members, which must be no older than this process. Until the first call it must be in doubt. */
+    public void heed(ClusterConfig cluster) {
+        peers.heed(cluster);
+    }
+
+    /** Fails with {@code UNAVAILABLE} while the node takes no puts, so that it counts as away. */
+    public Checkup.Store checkup() {
+        if (!recovered || inDoubt.getAsBoolean()) {
+            throw ErrorCode.UNAVAILABLE.because("The store's folder can't be used yet.");
+        }
+        return new Checkup.Store(
+                objects.space().hasRoomForUploads(),
+                objects.space().freeBytes(),
+                objects.bytes(),
+                lacking(),
+                peers(PeerFollower::isNeeded));
+    }
+
+    private long lacking() {
+        return peers.followers().mapToLong(PeerFollower::backlog).max().orElse(0);
     }
 
     public Map<String, Object> status() {
@@ -180,8 +193,7 @@ public final class StoreService implements AutoCloseable {
         status.put("objects", (long) objects.catalog().objects());
         status.put("files", objects.files());
         status.put("bytes", objects.bytes());
-        long lacking = allFollowers().mapToLong(PeerFollower::backlog).max().orElse(0);
-        status.put("repair_backlog", lacking + reads.corrupt().size());
+        status.put("repair_backlog", lacking() + reads.corrupt().size());
         status.put("corrupt_objects_found", reads.corruptFound());
         status.put("waiting_for", peers(each -> !each.isReconciled()));
         status.put("cut_off_from", peers(PeerFollower::isCutOff));
@@ -201,9 +213,9 @@ public final class StoreService implements AutoCloseable {
         repairs.close();
         prompt.close();
         bulk.close();
-        // By index: the first thread starts the others.
-        for (int i = 0; i < threads.size(); i++) {
-            Threads.join(threads.get(i));
+        // A thread that starts others comes before them.
+        for (Thread thread = threads.poll(); thread != null; thread = threads.poll()) {
+            Threads.join(thread);
         }
         PeerNetwork.close(repairLoops);
         try {
@@ -220,19 +232,31 @@ public final class StoreService implements AutoCloseable {
     private boolean vouches() {
         return hasCompared()
                 && !objects.hidden().areInDoubt()
-                && allFollowers().allMatch(PeerFollower::hasFullyCompared);
+                && peers.followers().allMatch(PeerFollower::hasFullyCompared);
     }
 
-    private Stream<PeerFollower> allFollowers() {
-        return Stream.concat(followers.stream(), leavers.followers());
+    private void followNewPeers() {
+        threads.removeIf(thread -> thread.getState() == Thread.State.TERMINATED);
+        peers.followers().filter(followed::add).forEach(follower -> {
+            String name = "store-follow-" + follower.peerId();
+            spawn(name, () -> {
+                repeatWhile(
+                        () -> peers.followers().anyMatch(follower::equals),
+                        name,
+                        () -> follower.hasCompared() ? settings.repairMillis() : RECONCILE_RETRY_MILLIS,
+                        follower::catchUp);
+                troubles.ended(name, "");
+                followed.remove(follower);
+            });
+        });
     }
 
     private List<String> peers(Predicate<PeerFollower> test) {
-        return allFollowers().filter(test).map(PeerFollower::peerId).toList();
+        return peers.followers().filter(test).map(PeerFollower::peerId).toList();
     }
 
     long repairLagMillis() {
-        return allFollowers().mapToLong(PeerFollower::lagMillis).max().orElse(0);
+        return peers.repairLag().millis();
     }
 
     private boolean recover() {
@@ -258,11 +282,7 @@ public final class StoreService implements AutoCloseable {
         }
         recovered = true;
         long repairMillis = settings.repairMillis();
-        for (PeerFollower follower : followers) {
-            LongSupplier pause = () -> follower.hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS;
-            repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
-        }
-        repeat("store-follow-leavers", () -> hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS, leavers::catchUp);
+        repeat("store-peers", () -> RECONCILE_RETRY_MILLIS, this::followNewPeers);
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
         Path another = folder.resolve(Disk.IDENTITY_FILE);
         repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(another));
@@ -277,18 +297,22 @@ public final class StoreService implements AutoCloseable {
     }
 
     private void repeat(String name, LongSupplier pauseMillis, Chore chore) {
-        spawn(name, () -> {
-            for (long nanos = 0; !isClosingWithin(nanos); nanos = pauseMillis.getAsLong() * 1_000_000) {
-                try {
-                    chore.run();
-                    troubles.ended(name, "");
-                } catch (IOException | RuntimeException | Error e) {
-                    if (!isClosingWithin(0)) {
-                        troubles.failed(name, "", e);
-                    }
+        spawn(name, () -> repeatWhile(() -> true, name, pauseMillis, chore));
+    }
+
+    private void repeatWhile(BooleanSupplier isWanted, String name, LongSupplier pauseMillis, Chore chore) {
+        for (long nanos = 0;
+                !isClosingWithin(nanos) && isWanted.getAsBoolean();
+                nanos = pauseMillis.getAsLong() * 1_000_000) {
+            try {
+                chore.run();
+                troubles.ended(name, "");
+            } catch (IOException | RuntimeException | Error e) {
+                if (!isClosingWithin(0)) {
+                    troubles.failed(name, "", e);
                 }
             }
-        });
+        }
     }
 
     private void pause(long nanos) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** A store node's slow chores. Each blocks, and is run again and again by one thread. */
 final class Upkeep {
@@ -19,13 +20,19 @@ final class Upkeep {
     private final LocalObjects objects;
     private final LocalReads reads;
     private final PeerCopies copies;
-    private final Placement placement;
-    private final Replica self;
+    private final Supplier<Placement> placement;
+    private final String self;
     private final Line line;
     private Set<LogFile> sparseBefore = Set.of();
     private long rounds;
 
-    Upkeep(LocalObjects objects, LocalReads reads, PeerCopies copies, Placement placement, Replica self, Line line) {
+    Upkeep(
+            LocalObjects objects,
+            LocalReads reads,
+            PeerCopies copies,
+            Supplier<Placement> placement,
+            String self,
+            Line line) {
         this.objects = objects;
         this.reads = reads;
         this.copies = copies;
@@ -46,8 +53,8 @@ final class Upkeep {
     void replaceCorrupt() throws IOException {
         for (Stored stored : reads.corrupt()) {
             String name = stored.seal().name();
-            for (Replica peer : placement.ranked(name)) {
-                if (!peer.equals(self)
+            for (Replica peer : placement.get().ranked(name)) {
+                if (!peer.node().id().equals(self)
                         && !peer.isSuspect()
                         && reads.isCorrupt(stored)
                         && objects.catalog().isCurrent(stored)) {
@@ -77,15 +84,22 @@ final class Upkeep {
 
     /** After a change of members, drops the objects that belong elsewhere once all of their holders have them. */
     void dropStrays() throws IOException {
-        if (placement.nodes().size() == placement.replicas()) {
+        Placement now = placement.get();
+        // A search may pass a new holder before its copy, so the old ones keep theirs through a change unless it needs
+        // the room.
+        boolean mayDrop = now.epoch().isSettled()
+                || (now.epoch().isFenced() && !objects.space().hasRoomForUploads());
+        if (!mayDrop || !now.has(self) || now.ids().size() == now.replicas()) {
             return;
         }
         for (List<Seal> page = pageAfter("");
                 !page.isEmpty();
                 page = pageAfter(page.getLast().name())) {
             for (Seal seal : page) {
-                List<Replica> holders = placement.holders(seal.name());
-                if (!holders.contains(self) && holders.stream().allMatch(holder -> has(holder, seal))) {
+                List<Replica> holders = now.holders(seal.name());
+                if (!now.holds(self, seal.name())
+                        && holders.stream().allMatch(holder -> has(holder, seal))
+                        && placement.get().listNumber() == now.listNumber()) {
                     objects.delete(List.of(seal.name()));
                 }
             }

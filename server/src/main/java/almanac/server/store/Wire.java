@@ -24,6 +24,8 @@ final class Wire {
     static final String VERIFY = "/store/1/verify";
     static final String PULL = "/store/1/pull";
     static final String LAG = "/store/1/lag";
+    /** The header with the caller's epoch of the stores. */
+    static final String EPOCH = "almanac-stores";
     /** Followed by a name. The body of a PUT, and of the answer to a GET, is the sealed object. */
     static final String OBJECT = "/store/1/object/";
     /** The parameter of a put that names its {@link almanac.engine.port.ObjectStore.Relief}. */
@@ -72,8 +74,8 @@ final class Wire {
     /** Stands in for the put of a large object that the store node {@code source} has saved. */
     record Pull(String source, String name) {}
 
-    /** Under this list of nodes, the node has its share of all that its peers held so long ago. */
-    record RepairLag(List<String> nodes, long millis) {}
+    /** In the epoch of this fence, the node has its share of all that its peers held so long ago. */
+    record RepairLag(long fence, long millis) {}
 
     record Cursor(long run, long arrival) {
         static final Cursor START = new Cursor(0, 0);
@@ -129,14 +131,9 @@ final class Wire {
                     in -> new Seal(name(in), in.getInt(), in.getLong(), in.getInt()))
             .list();
 
-    private static final Codec<List<String>> TEXTS = new Codec<String>(Wire::text, Wire::text).list();
-
     static final Codec<RepairLag> REPAIR_LAG = new Codec<>(
-            (out, lag) -> {
-                TEXTS.writer.accept(out, lag.nodes);
-                out.appendLong(lag.millis);
-            },
-            in -> new RepairLag(TEXTS.reader.apply(in), in.getLong()));
+            (out, lag) -> out.appendLong(lag.fence).appendLong(lag.millis),
+            in -> new RepairLag(in.getLong(), in.getLong()));
     static final Codec<Boolean> FLAG = new Codec<>(Wire::flag, in -> in.get() != 0);
     static final Codec<List<String>> NAMES = new Codec<String>(Wire::text, Wire::name).list();
     static final Codec<List<Range>> RANGES = new Codec<Range>(

@@ -2,10 +2,12 @@ package almanac.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Placements;
-import almanac.engine.catalog.StoreLists;
 import almanac.engine.core.Role;
+import almanac.engine.port.StoreEpoch;
+import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.net.URI;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each node has every role, and its id starts with its zone. */
 class ZoneRisksTest {
-    private static final StoreLists SETTLED = new StoreLists(List.of());
+    private static final List<List<String>> SETTLED = List.of();
 
     private final Exposure exposure = new Exposure(new HashSet<>(), new HashMap<>());
     private final Set<String> weakStores = new HashSet<>();
@@ -50,7 +52,7 @@ class ZoneRisksTest {
 
     @Test
     void noZoneIsSafeWhileObjectsMove() {
-        StoreLists withoutZones = SETTLED.with("a1", List.of("a1", "b1", "c1"));
+        List<List<String>> withoutZones = List.of(List.of("a1", "b1", "c1"));
         assertThat(unsafe(withoutZones, "a1", "b1", "c1")).containsExactly("a", "b", "c");
     }
 
@@ -65,12 +67,16 @@ class ZoneRisksTest {
         assertThat(unsafe(SETTLED, "a1", "b1", "c1")).containsExactly("a");
     }
 
-    private List<Object> unsafe(StoreLists lists, String... ids) {
+    private List<Object> unsafe(List<List<String>> former, String... ids) {
         URI url = URI.create("http://127.0.0.1:1");
         List<NodeConfig> nodes = Stream.of(ids)
                 .map(id -> new NodeConfig(id, List.of(Role.values()), url, id, 2, 3, 4, 5, 6, zoneOf(id), null))
                 .toList();
-        return new ZoneRisks(new ClusterConfig(Path.of(""), nodes, Map.of()), Set.of(ids), weakStores, lists, exposure)
+        StoreEpoch stores = StoreEpoch.first(
+                1, Stream.of(ids).map(id -> StoreNodes.entry(id, zoneOf(id))).toList(), former);
+        Membership members = new Membership(1, List.of(), List.of(ids), stores, List.of());
+        return new ZoneRisks(
+                        new ClusterConfig(Path.of(""), nodes, Map.of(), members), Set.of(ids), weakStores, exposure)
                 .status().stream()
                         .filter(zone -> Boolean.FALSE.equals(zone.get("safe_to_lose")))
                         .<Object>map(zone -> String.valueOf(zone.get("zone")))

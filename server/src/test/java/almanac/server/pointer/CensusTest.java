@@ -28,6 +28,18 @@ class CensusTest {
 
     private static Report report(String id, Phase phase, List<String> voters) {
         return new Report(
-                id, FOUR, voters, phase, id.hashCode(), Position.firstOf(2, 7), 1, false, false, false, List.of(), 0);
+                id,
+                FOUR,
+                voters,
+                phase,
+                id.hashCode(),
+                Position.firstOf(2, 7),
+                1,
+                false,
+                false,
+                false,
+                List.of(),
+                0,
+                0);
     }
 }

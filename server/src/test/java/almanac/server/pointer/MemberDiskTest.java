@@ -88,11 +88,13 @@ class MemberDiskTest {
         try (PointerGroup group = PointerGroup.started(folder, 1, Map.of("pointer_snapshot_bytes", "40000"))) {
             Path snapshot = group.files(0, "snapshot").getFirst();
             for (int write = 0; write < 8; write++) {
-                Swap large = swap("key", write * 2L, "x".repeat(50_000));
+                // The cold start is revision 1.
+                long before = write * 2L + 1;
+                Swap large = swap("key", write == 0 ? 0 : before, "x".repeat(50_000));
                 group.store
-                        .swap(List.of(large, swap("key", write * 2L + 1, "write " + write)))
+                        .swap(List.of(large, swap("key", before + 1, "write " + write)))
                         .join();
-                long revision = write * 2L + 2;
+                long revision = before + 2;
                 await(
                         "a snapshot is taken",
                         () -> Image.read(Files.readAllBytes(snapshot)).map().revision() == revision);

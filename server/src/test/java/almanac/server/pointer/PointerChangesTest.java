@@ -3,6 +3,7 @@ package almanac.server.pointer;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
@@ -35,8 +36,8 @@ class PointerChangesTest {
             int[] others =
                     IntStream.of(0, 1, 2).filter(member -> member != leader).toArray();
 
-            group.list(0, 1, 2, 3);
-            // A member that restarts before the newcomer has come must take the group's voters, and not its file's.
+            group.want(0, 1, 2, 3);
+            // A member that restarts before the newcomer has come must take the group's voters, and not those wanted.
             group.stop(others[0]);
             group.start(others[0]);
             group.awaitReady();
@@ -44,8 +45,9 @@ class PointerChangesTest {
             group.start(3);
             awaitVoters(group, 0, 1, 2, 3);
 
-            group.list(others[0], others[1], 3);
+            group.want(others[0], others[1], 3);
             awaitVoters(group, others[0], others[1], 3);
+            group.awaitRole(leader, "spare");
             group.stop(leader, others[0]);
             group.put("later", "kept");
             assertThat(group.service(3).status()).containsEntry("era", era);
@@ -57,10 +59,10 @@ class PointerChangesTest {
     }
 
     @Test
-    void singleMemberGrowsHandsOverAndOutlivesADeadOneThatIsUnlisted() throws IOException {
+    void singleMemberGrowsHandsOverAndOutlivesADeadOneIfForced() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
             group.put("key", "kept");
-            group.list(0, 1);
+            group.want(0, 1);
             group.start(1);
             awaitVoters(group, 0, 1);
 
@@ -70,10 +72,54 @@ class PointerChangesTest {
             });
             group.put("later", "kept");
 
-            group.stop(0);
-            group.list(1);
+            group.stop(0, 1);
+            PointerService.force(group.cluster, group.node(1));
+            group.start(1);
             awaitVoters(group, 1);
             assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    @Test
+    void coldStartWaitsForTheVotersOfTheMostAdvancedLogAndForNoSpare() throws IOException {
+        // So small that the change of voters is left only in snapshots.
+        try (PointerGroup group = PointerGroup.started(folder, 4, Map.of("pointer_snapshot_bytes", "4096"))) {
+            group.awaitRole(3, "spare");
+            group.stop(1);
+            group.saveDisk(1);
+            group.start(1);
+            group.awaitReady();
+            group.stop(0);
+            group.want(1, 2);
+            awaitVoters(group, 1, 2);
+            group.want(1, 2, 3);
+            awaitVoters(group, 1, 2, 3);
+            group.put("filler", "x".repeat(10_000));
+            MemberDisk disk = new MemberDisk(group.folder(2).resolve("pointer"));
+            await(
+                    "the snapshot has them",
+                    () -> disk.snapshot().orElseThrow().voters().now().equals(List.of("p1", "p2", "p3")));
+            group.put("key", "kept");
+
+            // All the first voters answer, with the first cluster.json, and two of their logs know no others.
+            group.stopAll();
+            group.rollBack(1);
+            group.list(0, 1, 2);
+            group.start(0, 1, 2);
+            for (int member = 0; member < 3; member++) {
+                PointerService service = group.service(member);
+                await(
+                        "it waits for the newcomer",
+                        () -> List.of("p3").equals(service.status().get("absent")));
+            }
+            assertThat(group.service(2).status()).containsEntry("role", "waiting");
+
+            group.stop(0);
+            group.start(3);
+            awaitVoters(group, 1, 2, 3);
+            assertThat(group.read()).containsEntry("key", "kept");
+            group.start(0);
+            group.awaitRole(0, "spare");
         }
     }
 
@@ -81,7 +127,7 @@ class PointerChangesTest {
     void nodeWhoseFileLacksTheLeaderFindsItThroughAnotherMember() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 1, Map.of());
                 RemotePointerStore withOldFile = new RemotePointerStore(group.cluster, group.network)) {
-            group.list(0, 1);
+            group.want(0, 1);
             group.start(1);
             awaitVoters(group, 0, 1);
             await("the newcomer leads", () -> {
@@ -164,7 +210,7 @@ class PointerChangesTest {
             group.saveDisk(0);
             group.start(0);
             group.awaitReady();
-            group.list(0, 1, 2);
+            group.want(0, 1, 2);
             group.start(1, 2);
             awaitVoters(group, 0, 1, 2);
             group.put("later", "kept");
@@ -172,7 +218,11 @@ class PointerChangesTest {
             // Its cluster.json is as old as its disk, so it founds a group of its own. Twice, as it restarts.
             group.stop(0);
             group.rollBack(0);
-            ClusterConfig grown = group.cluster;
+            PointerGroup.Mirror mirror = group.new Mirror();
+            await("the map is read", () -> mirror.catchUp(1));
+            ClusterConfig grown = group.cluster.under(Membership.FAMILY
+                    .decoder()
+                    .apply(mirror.entries.get(Membership.FAMILY.key("")).value()));
             group.list(0);
             for (int start = 0; start < 2; start++) {
                 group.start(0);
@@ -210,7 +260,7 @@ class PointerChangesTest {
             return false;
         });
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
-            group.list(0, 1, 2, 3);
+            group.want(0, 1, 2, 3);
             group.start(3);
 
             awaitVoters(group, 0, 1, 2, 3);

@@ -3,6 +3,7 @@ package almanac.server.pointer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
@@ -75,7 +76,7 @@ final class PointerGroup implements AutoCloseable {
         return everListed.getLast();
     }
 
-    /** Gives these members, and the client, a new cluster.json that lists them. Others keep their old one. */
+    /** Gives these members, and the client, a new cluster.json that lists them. Others keep their old one. The voters stay. */
     void list(int... members) throws IOException {
         while (everListed.size() <= IntStream.of(members).max().orElseThrow()) {
             newNode();
@@ -86,6 +87,18 @@ final class PointerGroup implements AutoCloseable {
         IntStream.of(members)
                 .filter(running::containsKey)
                 .forEach(member -> service(member).learn(cluster));
+    }
+
+    /** Lists the members, and has the map want them as voters, as the reconciler would. */
+    void want(int... members) throws IOException {
+        list(members);
+        Membership wanted = new Membership(
+                0,
+                everListed.stream().map(NodeConfig::entry).toList(),
+                IntStream.of(members).mapToObj(member -> node(member).id()).toList(),
+                cluster.stores(),
+                List.of());
+        write(new Update(Membership.FAMILY.key(""), Membership.FAMILY.encoder().apply(wanted)));
     }
 
     NodeConfig node(int member) {
@@ -183,7 +196,11 @@ final class PointerGroup implements AutoCloseable {
 
     /** Writes until it is acknowledged. */
     void put(String key, String value) {
-        Swap swap = new Swap(List.of(), List.of(new Update(key, value.getBytes(UTF_8))));
+        write(new Update(key, value.getBytes(UTF_8)));
+    }
+
+    private void write(Update update) {
+        Swap swap = new Swap(List.of(), List.of(update));
         await("a swap applies", () -> store.swap(List.of(swap)).join().getFirst() instanceof SwapResult.Applied);
     }
 
@@ -193,6 +210,7 @@ final class PointerGroup implements AutoCloseable {
         await("a new reader catches up", () -> mirror.catchUp(store.barrier().join()));
         Map<String, String> values = new HashMap<>();
         mirror.entries.forEach((key, change) -> values.put(key, new String(change.value(), UTF_8)));
+        values.remove(Membership.FAMILY.key(""));
         values.remove(Identity.FAMILY.key(""));
         return values;
     }

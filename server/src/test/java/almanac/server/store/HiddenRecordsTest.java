@@ -4,6 +4,7 @@ import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
+import almanac.engine.port.StoreEpoch;
 import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,20 +70,18 @@ class HiddenRecordsTest extends StoreScenario {
     @Test
     void leaverThatHidesRecordsHoldsUpTheChange() throws IOException {
         hideTheOnlyReplica();
-        var leaver = cluster.config().nodes().getLast();
+
         cluster.stop(0);
         cluster.stop(1);
-        cluster.resize(2);
-        cluster.startAll();
-        cluster.node(0).heedLeavers(List.of(leaver));
-        cluster.node(1).heedLeavers(List.of(leaver));
+        StoreEpoch epoch = cluster.changeTo(2, cluster.config().stores().list());
         cluster.startAll();
 
-        assertThat(cluster.client().repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+        assertThat(cluster.client().repairLagMillis(epoch).join()).isEqualTo(Long.MAX_VALUE);
 
         logs.forEach(log -> log.badSector = -4096);
         StoreCluster.await(
-                "the nodes are level", () -> cluster.client().repairLagMillis().join() < Long.MAX_VALUE);
+                "the nodes are level",
+                () -> cluster.client().repairLagMillis(epoch).join() < Long.MAX_VALUE);
         cluster.stop(2);
         assertAllReadable();
     }

@@ -23,7 +23,7 @@ class StalledStreamTest {
             cluster.client().put("large", new byte[LARGE], Lane.BULK).join();
             int first = cluster.config()
                     .nodes()
-                    .indexOf(new Placement(cluster.config())
+                    .indexOf(new Placement(cluster.config(), null)
                             .ranked("large")
                             .getFirst()
                             .node());

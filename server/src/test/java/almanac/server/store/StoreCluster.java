@@ -2,7 +2,9 @@ package almanac.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
+import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -85,6 +87,24 @@ public final class StoreCluster implements AutoCloseable {
         client = new ReplicatedObjectStore(config, NETWORK);
     }
 
+    /** Moves the client and the running nodes to a fenced epoch, from the former list to the first so many nodes. */
+    StoreEpoch changeTo(int count, List<String> former, String... away) {
+        long number = config.stores().number() + 1;
+        resize(count);
+        return enter(new StoreEpoch(number, number, config.stores().list(), List.of(former), List.of(away), List.of()));
+    }
+
+    StoreEpoch enter(StoreEpoch epoch) {
+        config = new ClusterConfig(
+                folder,
+                List.copyOf(nodes),
+                settings,
+                new Membership(epoch.number(), List.of(), List.of(), epoch, List.of()));
+        client.learn(config);
+        running.values().forEach(node -> node.heed(config));
+        return epoch;
+    }
+
     StoreCluster startAll() {
         for (int node = 0; node < config.nodes().size(); node++) {
             if (!running.containsKey(node)) {
@@ -101,6 +121,7 @@ public final class StoreCluster implements AutoCloseable {
 
     void start(int node, LogFile.Reopening logs) {
         running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles, () -> false, logs));
+        node(node).heed(config);
     }
 
     /** Starts a node that knows of no other. */

@@ -341,7 +341,8 @@ class StoreDiskFaultTest extends StoreScenario {
 
         assertThat(cluster.node(2).isReady()).isFalse();
         assertThat(cluster.status(2, "repair_backlog")).isPositive();
-        assertThat(cluster.client().repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+        assertThat(cluster.client().repairLagMillis(cluster.config().stores()).join())
+                .isEqualTo(Long.MAX_VALUE);
         cluster.stop(0);
         cluster.stop(1);
         try (ReplicatedObjectStore alone = clientOf(2)) {

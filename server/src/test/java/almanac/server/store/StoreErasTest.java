@@ -59,7 +59,7 @@ class StoreErasTest {
             assertThatThrownBy(store.list("pack/", "", 10)::join).hasMessageContaining("may lie only on other");
             assertThatThrownBy(store.get("pack/a", 0, 1, Lane.BULK)::join).hasMessageContaining("too few");
             assertThatThrownBy(store.stream("pack/a", 1, (_, _) -> {})::join).hasMessageContaining("too few");
-            assertThat(store.repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+            assertThat(store.repairLagMillis(cluster.config().stores()).join()).isEqualTo(Long.MAX_VALUE);
 
             own.speakFor(() -> 1L);
             assertThat(store.list("pack/", "", 10).join()).isEmpty();

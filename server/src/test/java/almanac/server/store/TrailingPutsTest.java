@@ -34,7 +34,7 @@ class TrailingPutsTest {
             ClusterConfig config = new ClusterConfig(folder, List.of(nodes.get(0), nodes.get(1), slow), Map.of());
             String name = IntStream.range(0, 100)
                     .mapToObj(number -> "large-" + number)
-                    .filter(each -> !new Placement(config)
+                    .filter(each -> !new Placement(config, null)
                             .holders(each)
                             .getFirst()
                             .node()

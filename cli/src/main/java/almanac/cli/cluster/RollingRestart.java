@@ -1,0 +1,206 @@
+package almanac.cli.cluster;
+
+import almanac.client.JsonTree;
+import almanac.engine.core.Role;
+import almanac.engine.members.Requests;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
+import almanac.server.node.ClusterCalls;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/** Restarts a cluster's nodes one at a time, each once it says that it is safe to stop. */
+final class RollingRestart {
+    private final Machines machines;
+    private final Watch watch;
+    private final ClusterCalls calls;
+    private final boolean force;
+    private final boolean onlyChanged;
+    private final Set<String> started = new HashSet<>();
+    private final List<NodeConfig> restarted = new ArrayList<>();
+
+    /**
+     * @param force restarts serving nodes although lookups will fail, and store nodes although repairs are due
+     * @param onlyChanged leaves out the nodes that don't report {@code needs_restart}
+     */
+    RollingRestart(Machines machines, Watch watch, ClusterCalls calls, boolean force, boolean onlyChanged) {
+        this.machines = machines;
+        this.watch = watch;
+        this.calls = calls;
+        this.force = force;
+        this.onlyChanged = onlyChanged;
+    }
+
+    /** Starts the file's nodes that are stopped, and restarts those that aren't ready. Until then the map may be out of reach. */
+    void revive(ClusterConfig file) throws IOException, InterruptedException {
+        startStopped(file, file.ownNodes());
+        for (Map.Entry<NodeConfig, JsonTree> node : due(file.ownNodes()).entrySet()) {
+            if (!node.getValue().path("ready").asBoolean(false)) {
+                restart(file, node.getKey());
+            }
+        }
+    }
+
+    /** Returns all the nodes that were restarted. */
+    List<NodeConfig> roll(ClusterConfig cluster) throws IOException, InterruptedException {
+        startStopped(cluster, cluster.nodes());
+        List<NodeConfig> due = inOrder(due(cluster.nodes()));
+        for (NodeConfig node : due) {
+            // A node that lacks room may get it only from these restarts.
+            await(cluster, Watch.Status::isReadyButForRoom);
+            if (!force) {
+                calls.request(new Requests.Restart(due.subList(due.indexOf(node), due.size()).stream()
+                        .filter(later -> later.has(Role.SERVE))
+                        .map(NodeConfig::id)
+                        .toList()));
+            }
+            awaitSafeToStop(cluster, node);
+            restart(cluster, node);
+        }
+        await(cluster, RollingRestart::isReady);
+        calls.request(new Requests.Restart(List.of()));
+        return restarted;
+    }
+
+    private void startStopped(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException {
+        for (NodeConfig node : nodes) {
+            if (!Ports.isListening(node) && started.add(node.id())) {
+                machines.start(cluster, node);
+            }
+        }
+    }
+
+    /** With the status of each. A node that was removed has none. */
+    private Map<NodeConfig, JsonTree> due(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        ClusterConfig file = machines.processes().readFile();
+        Map<NodeConfig, JsonTree> due = new LinkedHashMap<>();
+        for (NodeConfig node : nodes) {
+            if (!started.contains(node.id())) {
+                watch.await(node.id() + " has read this cluster.json", () -> {
+                    Watch.Status status = watch.seenBy(node);
+                    due.put(node, status.of(node));
+                    String digest = status.of(node).at("/config/own_digest").asString("");
+                    return status.lacks(node)
+                            || (node.runsElsewhere() ? !digest.isEmpty() : digest.equals(file.digestFor(node.id())));
+                });
+            }
+        }
+        due.values()
+                .removeIf(status -> !status.at(onlyChanged ? "/config/needs_restart" : "/up")
+                        .asBoolean(false));
+        return due;
+    }
+
+    /** A full store node comes last, since it is ready again only once it has room. The leader then hands over only once. */
+    private static List<NodeConfig> inOrder(Map<NodeConfig, JsonTree> due) {
+        return due.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.comparing(FullStoreWatch::isFull)
+                        .thenComparing(status ->
+                                status.at("/pointer/role").asString("").equals("leader"))))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void awaitSafeToStop(ClusterConfig cluster, NodeConfig node) throws IOException, InterruptedException {
+        if (node.has(Role.SERVE) && !force && cluster.with(Role.SERVE).size() > 1) {
+            awaitSeenBy(
+                    cluster,
+                    node,
+                    "holds no table's only copy",
+                    status -> !status.of(node).path("holds_only_copy").asBoolean(true));
+        }
+        if (node.roles().stream().anyMatch(role -> isNeverSafe(cluster, node, role))) {
+            machines.log()
+                    .accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
+        } else if (!(force && node.has(Role.SERVE))) {
+            awaitSeenBy(cluster, node, "is safe to stop", status -> mayStop(cluster, node, status));
+        }
+    }
+
+    private static boolean isNeverSafe(ClusterConfig cluster, NodeConfig node, Role role) {
+        return switch (role) {
+            case POINTER -> cluster.voters().contains(node) && cluster.voters().size() < 3;
+            case STORE -> cluster.listedStores().size() < 3;
+            case COMMIT, BUILD, SERVE -> cluster.with(role).size() < 2;
+        };
+    }
+
+    /** A full store node repairs nothing, and a restart may be what gives it room. Restarts cost no replica. */
+    private boolean mayStop(ClusterConfig cluster, NodeConfig node, Watch.Status status) {
+        if (status.says(node, "safe_to_stop")) {
+            return true;
+        }
+        List<NodeConfig> behind = cluster.with(Role.STORE).stream()
+                .filter(store -> status.of(store).at("/store/repair_backlog").asInt(0) > 0)
+                .toList();
+        if (!status.says(node, "safe_but_for_repairs")
+                || !(force
+                        || behind.stream()
+                                .allMatch(store -> store.equals(node) || FullStoreWatch.isFull(status.of(store))))) {
+            return false;
+        }
+        machines.log()
+                .accept("Repairs are due on %s, so writes may wait while %s restarts."
+                        .formatted(behind.stream().map(NodeConfig::id).toList(), node.id()));
+        return true;
+    }
+
+    private void restart(ClusterConfig cluster, NodeConfig node) throws IOException, InterruptedException {
+        machines.stop(node);
+        watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
+        machines.start(cluster, node);
+        started.add(node.id());
+        restarted.add(node);
+    }
+
+    private static boolean isReady(Watch.Status status, NodeConfig node) {
+        return status.says(node, "ready");
+    }
+
+    private void await(ClusterConfig cluster, BiPredicate<Watch.Status, NodeConfig> isReady)
+            throws IOException, InterruptedException {
+        Watch.Status known = watch.seenBy(cluster.nodes().getFirst());
+        for (NodeConfig node : cluster.nodes()) {
+            if (!isReady.test(known, node)) {
+                awaitSeenBy(cluster, node, "is ready", status -> {
+                    machines.requireRunning(node);
+                    return isReady.test(status, node);
+                });
+            }
+        }
+    }
+
+    /** Gives up if a store node stays unready for lack of room. */
+    private void awaitSeenBy(ClusterConfig cluster, NodeConfig node, String state, Condition condition)
+            throws IOException, InterruptedException {
+        Map<String, FullStoreWatch> rooms = new HashMap<>();
+        watch.await(node.id() + " " + state, () -> {
+            Watch.Status status = watch.seenBy(node);
+            if (condition.holds(status)) {
+                return true;
+            }
+            Map<String, JsonTree> stores = status.ofStores(cluster);
+            // One that isn't ready waits for no other's room.
+            stores.keySet()
+                    .removeIf(id ->
+                            isReady(status, cluster.node(id)) || !(isReady(status, node) || id.equals(node.id())));
+            rooms.keySet().retainAll(stores.keySet());
+            stores.forEach((id, store) -> rooms.computeIfAbsent(id, _ -> new FullStoreWatch(id, System::nanoTime))
+                    .requireProgress(store));
+            return false;
+        });
+    }
+
+    private interface Condition {
+        boolean holds(Watch.Status status) throws IOException;
+    }
+}

@@ -1,0 +1,80 @@
+package almanac.server.node;
+
+import almanac.engine.catalog.Membership;
+import almanac.engine.core.Role;
+import almanac.engine.members.Wait;
+import almanac.engine.port.StoreNodes;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.node.NodeStatus.Report;
+import almanac.server.s3.ObjectStores;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The cluster in a word, and why: {@code down} if edits or lookups can't be served, {@code degraded} if they can but
+ * something is amiss, and otherwise {@code ok}.
+ */
+record Verdict(StandIns nodes, List<Wait> waits) {
+    Map<String, Object> status() {
+        List<String> outages = outages();
+        List<String> reasons = new ArrayList<>(outages);
+        nodes.cluster().nodes().forEach(node -> flawOf(node).ifPresent(reasons::add));
+        // A drain is the operator's wish, and no flaw.
+        waits.stream()
+                .filter(wait ->
+                        wait.needsPerson() || List.of(Wait.VOTERS, Wait.STORES).contains(wait.subject()))
+                .forEach(wait -> reasons.add(wait.text()));
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("verdict", !outages.isEmpty() ? "down" : reasons.isEmpty() ? "ok" : "degraded");
+        status.put("reasons", reasons);
+        return status;
+    }
+
+    private List<String> outages() {
+        ClusterConfig cluster = nodes.cluster();
+        List<String> outages = new ArrayList<>();
+        if (nodes.reports().values().stream()
+                .noneMatch(report -> "leader".equals(StandIns.detail(report, "pointer", "role")))) {
+            outages.add("The pointer service has no leader, so nothing can be written.");
+        }
+        if (!ObjectStores.usesS3(cluster)
+                && !StoreNodes.haveMajorities(
+                        nodes.reports().keySet(), cluster.stores().list())) {
+            outages.add("Too few store nodes are up, so writes fail.");
+        }
+        for (Role role : List.of(Role.COMMIT, Role.SERVE)) {
+            if (cluster.with(role).stream().map(NodeConfig::id).noneMatch(nodes.ready()::contains)) {
+                outages.add("No node with the role " + role.label() + " is ready.");
+            }
+        }
+        return outages;
+    }
+
+    private Optional<String> flawOf(NodeConfig node) {
+        Report report = nodes.reports().get(node.id());
+        if (report == null) {
+            boolean isMissed = nodes.stateOf(node) != Membership.State.REPLACED
+                    || !List.of(Role.POINTER, Role.STORE).containsAll(node.roles());
+            return isMissed ? Optional.of(node.id() + " is down.") : Optional.empty();
+        }
+        if (StandIns.detail(report, "identity", "refusal") instanceof String refusal) {
+            return Optional.of(node.id() + " refuses to work. " + refusal + ".");
+        }
+        if (!report.ready()) {
+            return Optional.of(node.id() + " is not ready.");
+        }
+        if (Boolean.FALSE.equals(StandIns.detail(report, "store", "has_room"))) {
+            return Optional.of(node.id() + " has no room for uploads.");
+        }
+        if (StandIns.detail(report, "background", "troubles") instanceof List<?> troubles
+                && !troubles.isEmpty()
+                && troubles.getFirst() instanceof Map<?, ?> trouble) {
+            return Optional.of("Work keeps failing on " + node.id() + ": " + trouble.get("work") + ".");
+        }
+        return Optional.empty();
+    }
+}
