@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Replaces one table again and again on a running local cluster, and prints each kind of thread's CPU time for a row.
 
-usage: replaces.py CHECKOUT CLUSTER_DIR ROWS A.csv B.csv WAY...   (a way is sendfile, curl or cli)
+usage: replaces.py CHECKOUT CLUSTER_DIR ROWS A.csv B.csv WAY...   (a way is sendfile, curl, cli, or whole for the Java client's one request)
 """
 import collections, glob, json, os, re, resource, socket, subprocess, sys, time
 
@@ -30,8 +30,9 @@ def threads():
 def send(way, path):
     """Returns when the last byte left, if that is known."""
     headers = [f"Authorization: Bearer {token}", f"Idempotency-Key: {time.time_ns()}", *LABELS[os.path.splitext(path)[1]]]
-    if way == "cli":
-        subprocess.run([checkout + "/bin/almanac", "upload", "t/hot", path, "-q", "--dir", folder], check=True, stdout=subprocess.DEVNULL)
+    if way in ("cli", "whole"):
+        key = ["--idempotency-key", str(time.time_ns())] if way == "whole" else []
+        subprocess.run([checkout + "/bin/almanac", "upload", "t/hot", path, "-q", "--dir", folder, *key], check=True, stdout=subprocess.DEVNULL)
     elif way == "curl":
         subprocess.run(["curl", "-sf", "--noproxy", "*", "-XPOST", "-T", path, *["-H" + h for h in headers], url + target], check=True, stdout=subprocess.DEVNULL)
     else:

@@ -13,13 +13,23 @@ import java.util.Arrays;
 public final class RowText {
     private static final int LONGEST_NUMBER_BYTES = 20;
 
+    /** A value up to this length is copied as two words. */
+    private static final int SHORT_BYTES = 2 * Long.BYTES;
+
     private final Places places;
     private final int[] starts;
     private final int[] lengths;
     private final RecordWriter writer;
     private byte[] text = new byte[256];
     private int size;
+
+    /** The columns from here on still have the last row's values. */
+    private int orderedValues;
+
     private int valueStart;
+
+    /** Has the bits of all the row's bytes that may be above ASCII. */
+    private long seenBits;
 
     public RowText(Places places) {
         this.places = places;
@@ -32,12 +42,14 @@ public final class RowText {
     public void clear() {
         size = 0;
         valueStart = 0;
-        Arrays.fill(starts, 0);
-        Arrays.fill(lengths, 0);
+        seenBits = 0;
+        orderedValues = 0;
     }
 
     /** What was appended since the last value is that of this column. */
     public void endValue(int column) {
+        emptyUpTo(column);
+        orderedValues = Math.max(orderedValues, column + 1);
         starts[column] = valueStart;
         lengths[column] = size - valueStart;
         valueStart = size;
@@ -47,11 +59,27 @@ public final class RowText {
         int length = bytes.remaining();
         reserve(length);
         bytes.get(bytes.position(), text, size, length);
+        noteAppended(length);
+    }
+
+    public void append(byte[] bytes, int from, int length) {
+        reserve(length);
+        if (length > SHORT_BYTES || from > bytes.length - SHORT_BYTES) {
+            System.arraycopy(bytes, from, text, size, length);
+            noteAppended(length);
+            return;
+        }
+        long first = Words.get(bytes, from);
+        long second = Words.get(bytes, from + Long.BYTES);
+        Words.set(text, size, first);
+        Words.set(text, size + Long.BYTES, second);
+        seenBits |= Words.firstBytes(first, length) | Words.firstBytes(second, Math.max(0, length - Long.BYTES));
         size += length;
     }
 
     public void append(String value) {
-        append(ByteBuffer.wrap(value.getBytes(UTF_8)));
+        byte[] bytes = value.getBytes(UTF_8);
+        append(bytes, 0, bytes.length);
     }
 
     public void append(char[] chars, int from, int length) {
@@ -90,11 +118,8 @@ public final class RowText {
 
     /** Checks the whole row, which may then be written. */
     public void finish() {
-        int all = 0;
-        for (int at = 0; at < size; at++) {
-            all |= text[at];
-        }
-        for (int column = 0; all < 0 && column < starts.length; column++) {
+        emptyUpTo(starts.length);
+        for (int column = 0; !Words.isAscii(seenBits) && column < starts.length; column++) {
             checkText(column);
         }
         String flaw = writer.measure(text);
@@ -108,7 +133,22 @@ public final class RowText {
         return writer.add(text, rows);
     }
 
+    private void emptyUpTo(int column) {
+        for (; orderedValues < column; orderedValues++) {
+            starts[orderedValues] = 0;
+            lengths[orderedValues] = 0;
+        }
+    }
+
+    private void noteAppended(int length) {
+        seenBits |= Words.isAscii(text, size, size + length) ? 0 : -1;
+        size += length;
+    }
+
     private void checkText(int column) {
+        if (Words.isAscii(text, starts[column], starts[column] + lengths[column])) {
+            return;
+        }
         try {
             UTF_8.newDecoder().decode(ByteBuffer.wrap(text, starts[column], lengths[column]));
         } catch (CharacterCodingException _) {
@@ -123,7 +163,7 @@ public final class RowText {
         if (bytes > Limits.ROW_BYTES + LONGEST_NUMBER_BYTES - size) {
             throw new CsvFault(0, "the row is over the limit of " + Limits.ROW_BYTES + " bytes. Shorten it.");
         }
-        if (size + bytes > text.length) {
+        if (size + bytes + SHORT_BYTES > text.length) {
             text = Arrays.copyOf(text, 2 * (size + bytes));
         }
     }

@@ -22,6 +22,10 @@ final class Words {
         return (long) LONGS.get(array, position);
     }
 
+    static void set(byte[] array, int position, long word) {
+        LONGS.set(array, position, word);
+    }
+
     static long matches(long word, long repeated) {
         long difference = word ^ repeated;
         return (difference - ONES) & ~difference & TOPS;
@@ -29,7 +33,33 @@ final class Words {
 
     /** Marks the bytes up to CR, which include NUL, tab and LF. */
     static long controls(long word) {
-        return (word - ONES * ('\r' + 1)) & ~word & TOPS;
+        return below(word, '\r' + 1);
+    }
+
+    static long below(long word, int limit) {
+        return (word - ONES * limit) & ~word & TOPS;
+    }
+
+    /** The compiler makes vector instructions of this. */
+    static boolean isAscii(byte[] array, int from, int to) {
+        long all = 0;
+        int at = from;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            all |= get(array, at);
+        }
+        for (; at < to; at++) {
+            all |= array[at];
+        }
+        return isAscii(all);
+    }
+
+    static boolean isAscii(long word) {
+        return (word & TOPS) == 0;
+    }
+
+    /** The others become 0. */
+    static long firstBytes(long word, int count) {
+        return count >= Long.BYTES ? word : word & ~(-1L << (Byte.SIZE * count));
     }
 
     /** An exact bit for each byte that is the separator, a quote, or one of the {@link #controls}. */

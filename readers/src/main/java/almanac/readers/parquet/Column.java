@@ -12,6 +12,11 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** One column of a file: how the library is to decode it, and how its values become text. */
 public record Column(String name, ColumnDescriptor descriptor, ValueText text) {
+    boolean isString() {
+        return text.equals(ValueTexts.AS_IT_IS)
+                && descriptor.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
+    }
+
     static Column of(SchemaElement field) {
         Type type = field.getType();
         int length = field.getType_length();

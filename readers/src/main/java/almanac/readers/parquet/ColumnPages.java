@@ -4,6 +4,7 @@ import almanac.readers.csv.RowText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
@@ -36,12 +37,20 @@ final class ColumnPages {
      */
     record Sizes(long heldBytes, long packedBytes, long plainBytes) {}
 
+    /** Those of one page. */
+    private interface Values {
+        void appendNext(RowText row);
+    }
+
+    private record StringDictionary(PlainStrings page, int[] starts) {}
+
     private final Column column;
     private final CompressionCodec codec;
     private final FileRange pages;
     private @Nullable Dictionary dictionary;
+    private @Nullable StringDictionary strings;
     private @Nullable RunLengthBitPackingHybridDecoder levels;
-    private @Nullable ValuesReader values;
+    private @Nullable Values values;
     private int leftInPage;
 
     ColumnPages(Spool file, Column column, Footer.Chunk chunk) {
@@ -87,7 +96,7 @@ final class ColumnPages {
             if (values == null) {
                 throw new IOException("a page lacks its values");
             }
-            column.text().append(values, row);
+            values.appendNext(row);
         }
     }
 
@@ -102,7 +111,13 @@ final class ColumnPages {
         ByteBuffer page = ByteBuffer.wrap(unpack(header)).order(ByteOrder.LITTLE_ENDIAN);
         int count = valuesIn(header);
         if (header.getType() == PageType.DICTIONARY_PAGE) {
-            dictionary = dictionaryOf(page.array(), count);
+            if (column.isString()) {
+                PlainStrings entries = new PlainStrings(page);
+                strings = new StringDictionary(
+                        entries, IntStream.generate(entries::next).limit(count).toArray());
+            } else {
+                dictionary = dictionaryOf(page.array(), count);
+            }
             return;
         }
         int levelBytes = levelBytes(header, page);
@@ -138,13 +153,21 @@ final class ColumnPages {
         return column.mayBeNull() ? page.getInt() : 0;
     }
 
-    private ValuesReader valuesOf(Encoding encoding, ByteBuffer bytes, int count, int present) throws IOException {
+    private Values valuesOf(Encoding encoding, ByteBuffer bytes, int count, int present) throws IOException {
         StatedSizes.checkValues(encoding, bytes, count, present);
+        if (column.isString() && encoding == Encoding.PLAIN) {
+            PlainStrings page = new PlainStrings(bytes);
+            return row -> page.appendTo(row, page.next());
+        }
         ValuesReader reader = decoder(encoding).usesDictionary()
                 ? dictionaryReader()
                 : decoder(encoding).getValuesReader(column.descriptor(), ValuesType.VALUES);
         reader.initFromPage(count, ByteBufferInputStream.wrap(bytes));
-        return reader;
+        if (decoder(encoding).usesDictionary()
+                && strings instanceof StringDictionary(PlainStrings page, int[] starts)) {
+            return row -> page.appendTo(row, starts[reader.readValueDictionaryId()]);
+        }
+        return row -> column.text().append(reader, row);
     }
 
     private ValuesReader dictionaryReader() {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How each type becomes text: as DuckDB casts it, so that a table is the same whether it came as Parquet or as CSV. */
 final class ValueTexts {
+    static final ValueText AS_IT_IS =
+            (values, row) -> row.append(values.readBytes().toByteBuffer());
+
     private static final long MILLIS = 1000;
     private static final long MICROS = 1_000_000;
     private static final long NANOS = 1_000_000_000;
@@ -85,8 +88,7 @@ final class ValueTexts {
             case INT64 -> (values, row) -> row.append(values.readLong());
             case FLOAT -> (values, row) -> row.append(real(Float.toString(values.readFloat())));
             case DOUBLE -> (values, row) -> row.append(real(Double.toString(values.readDouble())));
-            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-                (values, row) -> row.append(values.readBytes().toByteBuffer());
+            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> AS_IT_IS;
             case INT96 ->
                 (values, row) -> {
                     ByteBuffer bytes = values.readBytes().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);

@@ -6,14 +6,15 @@ import almanac.format.cells.Schema;
 import almanac.format.codec.ChunkBuffer;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Places;
+import almanac.readers.csv.PlainObjects;
 import almanac.readers.csv.RowSource;
 import almanac.readers.csv.RowText;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -38,7 +39,12 @@ final class JsonRows implements RowSource {
     private static final String ONE_A_LINE = " Write one JSON object on each line, as jq -c does.";
 
     private final byte[] text;
-    private final JsonParser json;
+    private final int length;
+    private final PlainObjects plain;
+
+    /** A factory remembers the names that its parsers met, which must not pile up. */
+    private final JsonFactory parsers = JSON.copy();
+
     private final List<String> names;
     private final RowText row;
     private final Map<String, Integer> columnsBySpelling = new HashMap<>();
@@ -46,15 +52,24 @@ final class JsonRows implements RowSource {
     /** For each column, the last row that named it. */
     private final int[] namedIn;
 
+    /** Where the last row ends. */
+    private int position;
+
+    /** Null unless it has read the last row. It counts bytes and lines from its own start. */
+    private @Nullable JsonParser parser;
+
+    private int bytesBeforeParser;
+    private int linesBeforeParser;
     private int rows;
     private int linesBeforeRow;
 
     /** The text holds whole lines. */
     JsonRows(Places places, byte[] text, int length) {
         this.text = text;
-        json = parserOf(text, length);
+        this.length = length;
         names = places.names();
         row = new RowText(places);
+        plain = new PlainObjects(names, text, length, row);
         namedIn = new int[names.size()];
     }
 
@@ -62,7 +77,7 @@ final class JsonRows implements RowSource {
     static List<String> fieldsOf(byte[] text, int length, int most) {
         Map<String, String> fields = new LinkedHashMap<>();
         int linesBefore = 0;
-        try (JsonParser json = parserOf(text, length)) {
+        try (JsonParser json = JSON.copy().createParser(ObjectReadContext.empty(), text, 0, length)) {
             try {
                 while (fields.size() <= most && json.nextToken() != null) {
                     linesBefore = startOfRow(json);
@@ -83,17 +98,9 @@ final class JsonRows implements RowSource {
     @Override
     public boolean next() {
         try {
-            if (json.nextToken() == null) {
-                linesBeforeRow = json.currentLocation().getLineNr() - 1;
-                json.close();
-                return false;
-            }
-            linesBeforeRow = startOfRow(json);
-            readRow();
-            checkEndOfRow(json, linesBeforeRow);
-            return true;
-        } catch (JacksonException e) {
-            throw notJson(json, linesBeforeRow, e);
+            return nextIfPlain() || nextByParser();
+        } catch (CsvFault fault) {
+            throw fault.after(linesBeforeParser);
         }
     }
 
@@ -112,26 +119,76 @@ final class JsonRows implements RowSource {
         row.addTo(rows);
     }
 
-    private void readRow() {
+    private boolean nextIfPlain() {
+        int start = text[position] == '\r' && text[position + 1] == '\n' ? position + 1 : position;
+        int lineBreaks = text[start] == '\n' ? 1 : 0;
+        try {
+            int end = plain.read(start + lineBreaks);
+            if (end == PlainObjects.OTHER) {
+                return false;
+            }
+            row.finish();
+            position = end;
+        } catch (CsvFault _) {
+            // The parser may find an earlier flaw in this row.
+            return false;
+        }
+        linesBeforeRow += lineBreaks;
+        if (parser != null) {
+            parser.close();
+            parser = null;
+        }
+        return true;
+    }
+
+    private boolean nextByParser() {
+        if (parser == null) {
+            parser = parsers.createParser(ObjectReadContext.empty(), text, position, length - position);
+            bytesBeforeParser = position;
+            linesBeforeParser = linesBeforeRow;
+        }
+        JsonParser json = parser;
+        int linesBefore = 0;
+        try {
+            if (json.nextToken() == null) {
+                linesBeforeRow = linesBeforeParser + json.currentLocation().getLineNr() - 1;
+                json.close();
+                return false;
+            }
+            linesBefore = startOfRow(json);
+            readRow(json, linesBefore);
+            checkEndOfRow(json, linesBefore);
+            linesBeforeRow = linesBeforeParser + linesBefore;
+            position = bytesBeforeParser + (int) json.currentLocation().getByteOffset();
+            return true;
+        } catch (JacksonException e) {
+            throw notJson(json, linesBefore, e);
+        }
+    }
+
+    private void readRow(JsonParser json, int linesBefore) {
         rows++;
         row.clear();
         try {
             for (String name; (name = json.nextName()) != null; ) {
                 int column = columnOf(name);
-                readValue(json.nextToken());
+                readValue(json, json.nextToken());
                 row.endValue(column);
             }
             row.finish();
         } catch (CsvFault fault) {
-            throw fault.after(linesBeforeRow);
+            throw fault.after(linesBefore);
         }
     }
 
-    private void readValue(JsonToken token) {
+    private void readValue(JsonParser json, JsonToken token) {
         if (token.isStructStart()) {
             int start = (int) json.currentTokenLocation().getByteOffset();
             json.skipChildren();
-            row.append(ByteBuffer.wrap(text, start, (int) json.currentLocation().getByteOffset() - start));
+            row.append(
+                    text,
+                    bytesBeforeParser + start,
+                    (int) json.currentLocation().getByteOffset() - start);
         } else if (token != JsonToken.VALUE_NULL) {
             row.append(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
         }
@@ -154,11 +211,6 @@ final class JsonRows implements RowSource {
         }
         namedIn[column] = rows;
         return column;
-    }
-
-    /** A factory remembers the names that its parsers met, which must not pile up. */
-    private static JsonParser parserOf(byte[] text, int length) {
-        return JSON.copy().createParser(ObjectReadContext.empty(), text, 0, length);
     }
 
     /** Returns the lines before it. */

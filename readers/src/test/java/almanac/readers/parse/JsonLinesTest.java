@@ -53,6 +53,61 @@ class JsonLinesTest {
                         List.of("éé😀\n", "", "[1, {\"a\": 2}]"));
     }
 
+    /** A line that starts with a tab always goes to the full parser. */
+    @Test
+    void plainLinesAreReadAndRefusedAsTheFullParserWould() {
+        List<String> values = List.of(
+                "'a'",
+                "''",
+                "'é€'",
+                "'longer than two words'",
+                "'\\n'",
+                "0",
+                "-12.50",
+                "1e3",
+                "true",
+                "false",
+                "null",
+                "[1]");
+        String slips = "'\\{}[]:,.-0 e\t\r\0é";
+        Random random = new Random(1);
+        for (int round = 0; round < 3000; round++) {
+            List<String> lines = new ArrayList<>();
+            for (int row = 0; row < 6; row++) {
+                List<String> fields = new ArrayList<>(List.of("'id':'k" + row + "'"));
+                for (String name : List.of("v", "w", random.nextInt(30) == 0 ? "v" : "é")) {
+                    if (random.nextInt(4) > 0) {
+                        fields.add("'" + name + "':" + " ".repeat(random.nextInt(2))
+                                + values.get(random.nextInt(values.size())));
+                    }
+                }
+                Collections.shuffle(fields, random);
+                StringBuilder line = new StringBuilder("{" + String.join(",", fields) + "}" + "\r".repeat(round % 2));
+                if (row > 0 && random.nextInt(6) == 0) {
+                    int at = random.nextInt(line.length());
+                    int slip = random.nextInt(slips.length());
+                    line.replace(at, at + random.nextInt(2), slips.substring(slip, slip + random.nextInt(2)));
+                }
+                lines.add(line.toString());
+            }
+            String file = String.join("\n", lines);
+
+            assertThat(outcome(file)).as(file).isEqualTo(outcome("\t" + String.join("\n\t", lines)));
+        }
+    }
+
+    private String outcome(String file) {
+        try {
+            Uploads.Parsed parsed = parse(file, "id,v,w,é");
+            return parsed.rows() + " to line "
+                    + parsed.lines().lineOf(parsed.rows().size() - 1);
+        } catch (RuntimeException refused) {
+            return ((AlmanacException) AlmanacException.unwrap(refused))
+                    .problem()
+                    .toString();
+        }
+    }
+
     @Test
     void fileThatStopsRightAfterAnObjectLooksCut() {
         assertThat(parse("{'id':'a'}\n{'id':'b'}", null).totals().endsInsideLine())
