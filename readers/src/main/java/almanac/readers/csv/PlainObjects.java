@@ -1,10 +1,10 @@
 package almanac.readers.csv;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the JSON objects that exports mostly have: flat, without escapes, and with their fields in about the columns' order.
@@ -131,7 +131,8 @@ public final class PlainObjects {
                 return false;
             }
         }
-        return Words.firstBytes(Words.get(text, at + last * Long.BYTES), wanted.length % Long.BYTES) == wanted.words[last];
+        return Words.firstBytes(Words.get(text, at + last * Long.BYTES), wanted.length % Long.BYTES)
+                == wanted.words[last];
     }
 
     private int afterDigits(int start) {

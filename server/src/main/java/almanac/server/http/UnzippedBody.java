@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnzippedBody implements Body, AutoCloseable {
     private static final int MOST_PIECE_BYTES = (2 << 20) - 64;
-    private static final int USUAL_RATIO = 4;
+    private static final int LEAST_PIECE_BYTES = 64 << 10;
 
     /** The largest window, and the piece that is ahead. */
     private static final int MOST_HELD_BYTES = (8 << 20) + MOST_PIECE_BYTES;
@@ -30,7 +30,12 @@ final class UnzippedBody implements Body, AutoCloseable {
     private final StreamCharge charge;
     private final Unzstd zstd = new Unzstd();
     private volatile @Nullable CompletableFuture<byte[]> ahead;
-    private int pieceBytes;
+    private int inputBytes;
+    private long bytesBeforeInput;
+
+    /** How far the input will take it, if that swells as the one before did. */
+    private long likelyBytes;
+
     private long bytes;
     private boolean closed;
     private boolean ended;
@@ -137,9 +142,13 @@ final class UnzippedBody implements Body, AutoCloseable {
         }
         if (input != null) {
             zstd.feed(input);
-            pieceBytes = Math.clamp((long) USUAL_RATIO * input.length, 64 << 10, MOST_PIECE_BYTES);
+            likelyBytes = bytes + (bytes - bytesBeforeInput) * input.length / Math.max(1, inputBytes);
+            bytesBeforeInput = bytes;
+            inputBytes = input.length;
         }
-        Slice output = zstd.poll(pieceBytes);
+        // A piece that isn't filled must be copied, so the last one is to be small. Past the guess they double.
+        long pieceBytes = Math.abs(likelyBytes - bytes) - LEAST_PIECE_BYTES / 2;
+        Slice output = zstd.poll(Math.clamp(pieceBytes, LEAST_PIECE_BYTES, MOST_PIECE_BYTES));
         if (!charge.pass(output.length())) {
             throw budget.refusal();
         }
