@@ -41,3 +41,15 @@ A dry run is a field of a plan, and not a plan of its own, because it must take 
 it says where a replace's rows come from, not what the replace does.
 
 Not done: the pools of large buffers, the one hedged call, and types for version, revision and generation.
+
+## What it cost the main job
+
+`bin/almanac bench replace --copies-dir /dev/shm` at full size, on a 32-core machine that ran nothing else, in turn with b63df09d. ae91d5b0 has the layers,
+the three seams and the first fixes of known bugs. No run had a wrong answer.
+
+| | Seconds to live, in their order | Median | Runs within the guards |
+|---|---|---|---|
+| b63df09d | 23.5, 15.9, 13.9, 15.7, 14.4 | 15.7 | 0 of 5 |
+| ae91d5b0 | 16.8, 14.8, 14.6, 15.3, 13.2 | 14.8 | 2 of 5 |
+
+So it is no slower, and the difference is inside the noise. The machine's host was busy: in eight of the runs its processors waited 70 to 540 s in all for the host's.
