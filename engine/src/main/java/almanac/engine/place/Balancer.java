@@ -36,13 +36,15 @@ public final class Balancer {
     /** Planning goes over every table. Their sizes drift slowly, so for those alone it is done only once in so many rounds. */
     private static final int MOST_SKIPPED_ROUNDS = 11;
 
-    /**
-     * What a plan depends on, but for the tables' sizes.
-     *
-     * @param records in the map, which has one more for each mark on a node
-     */
+    /** What a plan depends on, but for the tables' sizes. */
     private record Grounds(
-            long placements, int records, List<String> usable, List<String> live, Map<String, Long> traffic) {}
+            long placements,
+            @Nullable Restarting restarting,
+            List<String> usable,
+            List<Server> servers,
+            Map<String, Long> traffic) {}
+
+    private record Server(String id, String zone, boolean isLive, boolean isFull) {}
 
     private final Node node;
     private final Cleaner cleaner;
@@ -89,10 +91,11 @@ public final class Balancer {
         Map<String, Long> traffic = traffic(usable);
         Grounds grounds = new Grounds(
                 node.catalog().placements().changes(),
-                node.catalog().size(),
+                node.catalog().get(Restarting.FAMILY, ""),
                 usable,
                 node.members().with(Role.SERVE).stream()
-                        .filter(node.members()::isLive)
+                        .map(id -> new Server(
+                                id, node.members().zoneOf(id), node.members().isLive(id), Crowding.isFull(node, id)))
                         .toList(),
                 traffic);
         if (grounds.equals(settledOn) && skippedRounds++ < MOST_SKIPPED_ROUNDS) {
