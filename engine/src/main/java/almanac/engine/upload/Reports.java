@@ -41,7 +41,10 @@ record Reports(Node node, History history, TableName name, Outcome.Ended end, Sc
                 at -> nextCounted(at) && (rest == null || !rest.covers(at.hash())),
                 at -> new UploadLog.ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
                 Page::cursor);
-        return page.next() != null || rest == null ? page : new Page<>(page.items(), Page.cursor(rest.fromHash()));
+        // A scan that runs out of reads may have gone past the stored rows' end.
+        return rest != null && (page.next() == null || rest.covers(Page.numbers(page.next(), 1)[0]))
+                ? new Page<>(page.items(), Page.cursor(rest.fromHash()))
+                : page;
     }
 
     private Page<UploadLog.ReportedRow> relisted(Relisting rest, long fromHash, int limit, Charge charge) {

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Page;
 import almanac.engine.protocol.Edit;
+import almanac.engine.upload.UploadLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,23 @@ class AgedListingsTest {
                                     .rows(TABLE, cursor, 10, charge)
                                     .rows()))))
                     .containsExactly(Map.of("id", "last", "a", "1"));
+        });
+    }
+
+    /** With these sizes, the report has more partitions than a page has reads. */
+    @Test
+    void reportIsWholeThoughAPageEndsBeyondItsStoredRows() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", Scene.file(300, "1"));
+            List<String> keys =
+                    IntStream.range(0, 300).mapToObj(row -> "k" + row).toList();
+            keys.forEach(key -> scene.put(key, "a=" + "x".repeat(150)));
+            long upload = scene.replace("", Scene.file(300, "2")).upload();
+
+            assertThat(inSeveralPages(cursor -> scene.call(engine -> Readers.charged(
+                            engine, charge -> engine.builder().log().report(TABLE, upload, cursor, 100, charge)))))
+                    .extracting(UploadLog.ReportedRow::key)
+                    .containsExactlyInAnyOrderElementsOf(keys);
         });
     }
 
