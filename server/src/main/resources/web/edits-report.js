@@ -3,7 +3,7 @@
 import { readPage } from "./api.js";
 import { changesTable } from "./changes.js";
 import { actions, badge, element, pager, remark, whenLoaded } from "./dom.js";
-import { number } from "./format.js";
+import { count, number } from "./format.js";
 import { Paged } from "./latest.js";
 
 const EDITS_PER_PAGE = 100;
@@ -30,6 +30,10 @@ export function editCounts(result) {
       const { label, tone, meaning } = FATES[fate];
       return element("li", {}, badge(`${number(rows)} ${label}`, tone), ` ${meaning}`);
     });
+  if (result.rebased_merges > 0)
+    items.push(
+      element("li", {}, badge(count(result.rebased_merges, "merge"), "info"), " came meanwhile, and went into the file"),
+    );
   return items.length > 0 && element("ul", { class: "fates", "aria-label": "Edited rows" }, items);
 }
 

@@ -22,7 +22,7 @@ const MAX_KEY_CHARACTERS = 40;
  * @property {(Commit & {summary: string})[]} commits
  * @property {string | null} next_cursor
  * @property {number} newest the first page's first version
- * @property {number} lastWhole the last change of all rows, or 0 if it is on a later page. No earlier upload can be undone
+ * @property {number} lastWhole the last change of all rows, or 0 if it is on a later page. It may be a merge or a repeat
  */
 
 /** @type {Record<Commit["kind"], Parameters<typeof badge>>} */
@@ -49,7 +49,9 @@ export function historyTab(table) {
     const { version, kind, upload } = commit;
     const action = (/** @type {string} */ label, /** @type {() => unknown} */ run) =>
       button(label, run, { class: "quiet", "aria-label": `${label} version ${version}` });
-    const isReadable = kind !== "drop" && version >= (table.description?.oldest_version ?? 0);
+    const { oldest_version: oldest = 0, kept_versions: kept, undoable } = table.description ?? {};
+    const isReadable = kind !== "drop" && (version >= oldest || kept?.includes(version));
+    const isUndoable = version >= (undoable?.version ?? lastWhole);
     return tableRow(
       version,
       element("strong", {}, `${version}`),
@@ -64,7 +66,7 @@ export function historyTab(table) {
           mayWrite() &&
           version < newest &&
           action("Restore", () => reloadAfter(restoreVersion(table, version, newest))),
-        mayWrite() && upload && version >= lastWhole && action("Undo", () => reloadAfter(undoUpload(table, upload))),
+        mayWrite() && upload && isUndoable && action("Undo", () => reloadAfter(undoUpload(table, upload))),
       ),
     );
   };
@@ -73,6 +75,9 @@ export function historyTab(table) {
     if (hasCode(pages.failure, "table_not_found")) return emptyState("No history yet");
     const newest = pages.page?.newest ?? Infinity;
     const unseen = table.version - newest;
+    // It may have left the history, or lie beneath pages of merges.
+    const undoable = table.description?.undoable;
+    const isHidden = undoable && pages.page?.commits.every(({ version }) => version > undoable.version);
     return element(
       "div",
       { class: "stack history", tabIndex: -1 },
@@ -83,6 +88,11 @@ export function historyTab(table) {
         actions(
           unseen > 0 &&
             button(`Show ${count(unseen, "new version")}`, () => pages.restart(), { key: "news", class: "primary" }),
+          mayWrite() &&
+            isHidden &&
+            button(`Undo the file of version ${undoable.version}`, () =>
+              reloadAfter(undoUpload(table, undoable.upload)),
+            ),
           mayWrite() &&
             button("Restore by number", () => reloadAfter(restoreVersion(table, null, newest)), {
               disabled: !pages.page,

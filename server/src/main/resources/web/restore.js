@@ -1,6 +1,6 @@
 // Going back: undoing an upload, and restoring a version.
 
-import { ApiError } from "./api.js";
+import { ApiError, hasCode } from "./api.js";
 import { confirm } from "./dialogs.js";
 import { element, paragraph, remark } from "./dom.js";
 import { afterWaiting } from "./focus.js";
@@ -54,14 +54,24 @@ async function askAfterRefresh(table, facts, ask) {
  * @param {string} upload
  */
 export function undoUpload(table, upload) {
-  return askAfterRefresh(table, table.resultOf(upload), async (result) => {
-    if (!result) throw new Error("That upload wasn't saved, so there is nothing to undo.");
-    const { version, created } = result;
+  // The way back outlasts an upload's outcome.
+  const outcome = table.resultOf(upload).catch((error) => {
+    if (hasCode(error, "upload_not_found") && table.description?.undoable?.upload === upload) return undefined;
+    throw error;
+  });
+  return askAfterRefresh(table, outcome, async (result) => {
+    const undoable = table.description?.undoable;
+    const id = result?.first ?? upload;
+    const own = result && !result.repeat ? result : null;
+    const target = own ?? (undoable?.upload === id && undoable);
+    if (!target && result) throw new Error("That upload only repeated a file that can no longer be taken back.");
+    if (!target) throw new Error("That upload wasn't saved, so there is nothing to undo.");
+    const { version, created } = target;
     const seen = table.version;
     let obstacle = "";
     const action = async () => {
       try {
-        toast(`Undone, as version ${await goBack(table, `/uploads/${upload}/undo`)}`);
+        toast(`Undone, as version ${await goBack(table, `/uploads/${id}/undo`)}`);
       } catch (error) {
         obstacle = (error instanceof ApiError && LOST_COLUMN.exec(error.message)?.[0]) || "";
         if (!obstacle) throw error;
@@ -70,7 +80,12 @@ export function undoUpload(table, upload) {
     const accept = created ? "Empty the table" : "Undo it";
     const isAccepted = await confirm(
       { title: `Undo version ${version}?`, table, accept, danger: created, wary: created, action },
-      () => [undoEffect(result), expiryNote(table)],
+      () => [
+        result?.repeat &&
+          paragraph(`Version ${result.version} only repeated the file that version ${version} brought.`),
+        undoEffect(created, own),
+        expiryNote(table),
+      ],
     );
     return obstacle ? restoreInstead(table, version - 1, seen, obstacle) : isAccepted;
   });
@@ -108,20 +123,25 @@ async function restore(table, body) {
   toast(`Restored version ${body.version}, as version ${await goBack(table, "/restore", body)}`);
 }
 
-/** @param {UploadResult} result */
-function undoEffect(result) {
-  const { created, mode, rows, previous_rows: before } = result;
+/**
+ * @param {boolean} created
+ * @param {UploadResult | null} result
+ */
+function undoEffect(created, result) {
   if (created)
     return element(
       "p",
       "note bad",
-      "This upload made the table, so undoing it empties the table. Only rows that were edited since stay.",
+      "This upload made the table, so undoing it empties the table. Only rows that were edited or merged since stay.",
     );
+  const staying = "Edits made during and after it stay, and so do later merges.";
+  if (!result) return paragraph(`The table goes back to the file before it. ${staying}`);
+  const { mode, rows, previous_rows: before } = result;
   const effect =
     mode === "edits"
       ? `The changes that this file saved are taken back: ${changesText(result)}.`
       : `The table goes back to the file before it, which has ${count(before, "row")}, where this one has ${number(rows)}.`;
-  return paragraph(`${effect} Edits made during and after it stay.`);
+  return paragraph(`${effect} ${staying}`);
 }
 
 /**

@@ -47,6 +47,8 @@ interface Description {
   rows: number;
   oldest_version: number;
   oldest_version_after_upload: number;
+  kept_versions: number[];
+  undoable: { upload: string; version: number; time: string; created: boolean } | null;
   replaced_at: number;
   copies: { node: string; version: number | null }[];
   settings: Settings;
@@ -102,6 +104,9 @@ interface UploadResult extends FileChanges {
   created: boolean;
   rows: number;
   previous_rows: number;
+  repeat: boolean;
+  first?: string;
+  rebased_merges: number;
   rebased_edits: number;
   kept_edits: number;
   overwritten_edits: number;

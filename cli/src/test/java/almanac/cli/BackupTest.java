@@ -343,7 +343,7 @@ class BackupTest {
         long month = Duration.ofDays(30).toMillis();
         try (OperatorMap map = new OperatorMap(lost.config(), PeerNetwork.forOperator(lost.config()))) {
             Horizon.Window none = new Horizon.Window(0, List.of());
-            map.set(Horizon.FAMILY, "", new Horizon(month, none, none, none, none));
+            map.set(Horizon.FAMILY, "", new Horizon(month, none, none, none, none, none));
         }
         Path file = fileOf(almanac.ok("backup saved --dir lost --json").json());
         lost.killAll();

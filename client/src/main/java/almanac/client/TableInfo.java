@@ -13,9 +13,21 @@ public record TableInfo(JsonTree json) implements Reply {
         return json.required("version").asLong();
     }
 
-    /** The oldest version that can still be exported or restored. */
+    /** From this version on, all can still be exported or restored. */
     public long oldestVersion() {
         return json.required("oldest_version").asLong();
+    }
+
+    /** The versions just before the last replaces, newest first. They outlast the history. */
+    public List<Long> keptVersions() {
+        return Json.list(json.path("kept_versions"), JsonTree::asLong);
+    }
+
+    /** The id of the last replace, restore or undo, while it can be undone. Merges and repeats don't count. */
+    public Optional<String> undoableUpload() {
+        return json.hasNonNull("undoable")
+                ? Optional.of(json.required("undoable").required("upload").asString())
+                : Optional.empty();
     }
 
     /** The version of the latest upload, restore or undo. A cluster that doesn't tell counts as giving the latest. */

@@ -1,6 +1,7 @@
 package almanac.client;
 
 import java.util.List;
+import java.util.Optional;
 
 /** What an upload did or, after a dry run, would do. */
 public record UploadResult(JsonTree json) implements Reply {
@@ -63,6 +64,21 @@ public record UploadResult(JsonTree json) implements Reply {
     /** Rows in which the file has a new value for a place that an earlier edit holds, whichever side won. */
     public long clashes() {
         return count("clashes");
+    }
+
+    /** Whether it is a replace that brought the last file again, and ended no edit but by settling it. It can't be undone. */
+    public boolean isRepeat() {
+        return json.path("repeat").asBoolean(false);
+    }
+
+    /** For a repeat, the upload that first brought the file, if that is known. */
+    public Optional<String> first() {
+        return json.hasNonNull("first") ? Optional.of(json.required("first").asString()) : Optional.empty();
+    }
+
+    /** Merges that were committed after the base, and put into the file. */
+    public long rebasedMerges() {
+        return count("rebased_merges");
     }
 
     /** Rows edited after the base, and applied on top of the file. */

@@ -30,7 +30,9 @@ import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Rates;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,11 +58,17 @@ public final class Tables {
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
     public record CopyVersion(String node, @Nullable Long version) {}
 
+    /**
+     * @param kept the versions that outlast the history, newest first
+     * @param undoable the tenure whose upload can be undone even then
+     */
     public record Description(
             Table table,
             long rows,
             long oldestVersion,
             long oldestAfterUpload,
+            List<Long> kept,
+            @Nullable Tenure undoable,
             Placement settings,
             List<CopyVersion> copies) {}
 
@@ -212,7 +220,15 @@ public final class Tables {
         long afterUpload = base.replace(
                         table.version() + 1, 0, base.content(), node.settings().pastUploads())
                 .oldestVersion();
-        return new Description(table, counted.rows(), oldest, Math.max(oldest, afterUpload), placement, copies);
+        return new Description(
+                table,
+                counted.rows(),
+                oldest,
+                Math.max(oldest, afterUpload),
+                history.kept(table).stream().map(Kept::version).toList(),
+                history.keepsUndo(table) ? table.lineage().tenure() : null,
+                placement,
+                copies);
     }
 
     /** Reads each copy whole, and compares it with the same version in the store. */

@@ -110,7 +110,8 @@ public record Edited(
                 next.put(column, place == null ? below.getOrDefault(column, "") : place.value());
             }
         }
-        return new Edited(next, held, asMet, deleted ? remembered : Deletion.NONE, editedAt, replacedAt);
+        return new Edited(
+                next, held, asMet, deleted ? remembered : Deletion.endedAt(deletion.since()), editedAt, replacedAt);
     }
 
     private Map<String, Place> written(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {

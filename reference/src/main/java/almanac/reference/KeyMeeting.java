@@ -25,6 +25,9 @@ final class KeyMeeting {
     /** So has one that a file without its column might be said to settle. */
     boolean mayLoseValue;
 
+    /** Other than by settling it. */
+    boolean endsAnEdit;
+
     private final Edited before;
     private final Incoming incoming;
     private final @Nullable Map<String, String> fileRow;
@@ -99,6 +102,7 @@ final class KeyMeeting {
         }
         Edited after =
                 before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, held, deletion);
+        endsAnEdit = !ended.isEmpty();
         countChanged(Count.OVERWRITTEN, ended, after);
         countChanged(Count.SETTLED, settled, after);
         return after;

@@ -15,8 +15,10 @@ import java.util.function.Predicate;
 public final class Meeting {
     private final Incoming incoming;
     private final Map<String, Edited> edits = new TreeMap<>();
+    private final Map<String, Edited> all = new TreeMap<>();
     private final Map<Count, Set<String>> counted = new EnumMap<>(Count.class);
     private final Map<Count, Set<String>> open = new EnumMap<>(Count.class);
+    private boolean endsAnEdit;
     private boolean losesValue;
     private boolean mayLoseValue;
 
@@ -41,15 +43,22 @@ public final class Meeting {
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
             meeting.openCounts.forEach(count -> keys(open, count).add(key));
+            endsAnEdit |= meeting.endsAnEdit;
             losesValue |= meeting.losesValue;
             mayLoseValue |= meeting.mayLoseValue;
         });
+        all.putAll(edits);
         edits.values().removeIf(edited -> !edited.isHeld() && edited.met().isEmpty());
     }
 
     /** The keys that are held afterwards, and cleared ones that no upload has met yet. */
     public Map<String, Edited> edits() {
         return Collections.unmodifiableMap(edits);
+    }
+
+    /** With the keys that hold nothing any more. An upload or an undo with an earlier base still counts their edits. */
+    public Map<String, Edited> editsAndEnded() {
+        return Collections.unmodifiableMap(all);
     }
 
     /** The keys that the reply must count. */
@@ -77,6 +86,11 @@ public final class Meeting {
     /** Whether the edits call for 409 {@code conflict}. */
     public boolean mustConflict() {
         return losesValue || refusesClash();
+    }
+
+    /** Other than by settling it. */
+    public boolean endsAnEdit() {
+        return endsAnEdit;
     }
 
     public boolean mayConflict() {

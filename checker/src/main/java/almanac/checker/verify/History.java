@@ -186,7 +186,7 @@ final class History {
             report.check(Promise.EXACT_CHANGES, same, () -> listed + " for " + write);
         }
         if (write.request() instanceof Request.Drop) {
-            model.beginEra(version, DataFile.NONE);
+            model.beginEra(version, DataFile.NONE, Model.Kind.RESTORE);
             model.setExists(version, false);
             return true;
         }

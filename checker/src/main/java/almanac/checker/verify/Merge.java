@@ -4,8 +4,10 @@ import almanac.checker.record.DataFile;
 import almanac.checker.record.Request;
 import almanac.reference.Edited;
 import almanac.reference.Incoming;
+import almanac.reference.LateUndo;
 import almanac.reference.Meeting;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,47 @@ import org.jspecify.annotations.Nullable;
 record Merge(Model model, Request request, long base, long before) {
     /** The file under the table afterwards. */
     DataFile file() {
+        DataFile file = ownFile();
+        for (long version : laterMerges()) {
+            file = model.file(version).mergedInto(file);
+        }
+        return file;
+    }
+
+    boolean isMerge() {
+        return request instanceof Request.Upload upload && upload.file().merges();
+    }
+
+    /** The versions of those that are put into its file. */
+    List<Long> laterMerges() {
+        return model.erasBetween(base, isMerge() ? base : before).entrySet().stream()
+                .filter(era -> era.getValue() == Model.Kind.MERGE)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Whether something was committed after its base that it can't follow. */
+    boolean hasRival() {
+        return model.erasBetween(base, before).values().stream().anyMatch(kind -> switch (kind) {
+            case MERGE -> request instanceof Request.Restore;
+            case REPEAT -> !isMerge() && !(request instanceof Request.Undo);
+            case REPLACE -> !isMerge();
+            case RESTORE -> true;
+        });
+    }
+
+    boolean undoesRepeat() {
+        return request instanceof Request.Undo
+                && model.erasBetween(base - 1, base).containsValue(Model.Kind.REPEAT);
+    }
+
+    /** The one that its own is counted against. */
+    DataFile previousFile() {
+        return model.file(laterMerges().isEmpty() ? before : base);
+    }
+
+    /** Without the later merges. */
+    DataFile ownFile() {
         if (request instanceof Request.Upload upload) {
             return upload.file().merges() ? upload.file().mergedInto(model.file(before)) : upload.file();
         }
@@ -42,6 +85,15 @@ record Merge(Model model, Request request, long base, long before) {
     Meeting meet() {
         Map<String, Edited> edits = model.edits(before);
         edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
+        DataFile file = file();
+        if (request instanceof Request.Undo) {
+            List<LateUndo.Later> later = model.mergesAndRepeatsBetween(base, before).stream()
+                    .map(upload -> upload.renamed(renames()))
+                    .toList();
+            LateUndo undo = new LateUndo(base, model.edits(source()), later, edits);
+            Incoming.Way back = new Incoming.Restore(undo.returning(file.columns(), file::row, 0));
+            return new Meeting(undo.present(), new Incoming(file.columns(), file::row, base, back));
+        }
         Incoming.Way way = request instanceof Request.Upload upload
                 ? new Incoming.Upload(
                         Incoming.Earlier.of(
@@ -49,7 +101,7 @@ record Merge(Model model, Request request, long base, long before) {
                         0,
                         model.settleMillis)
                 : new Incoming.Restore(model.edits(source()));
-        return new Meeting(edits, new Incoming(file().columns(), file()::row, base, way), this::names);
+        return new Meeting(edits, new Incoming(file.columns(), file::row, base, way), this::names);
     }
 
     @Nullable
@@ -89,13 +141,13 @@ record Merge(Model model, Request request, long base, long before) {
     boolean shrinks() {
         return request instanceof Request.Upload upload
                 && !upload.more().containsKey("allow_shrink")
-                && model.size(file()).isTooSmallAfter(model.size(model.file(before)));
+                && model.size(ownFile()).isTooSmallAfter(model.size(previousFile()));
     }
 
     boolean missesExpectedRows() {
         String expected =
                 request instanceof Request.Upload upload ? upload.more().get("expect_rows") : null;
         return expected != null
-                && Long.parseLong(expected) != model.size(file()).rows();
+                && Long.parseLong(expected) != model.size(ownFile()).rows();
     }
 }

@@ -4,7 +4,9 @@ import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.reference.Edited;
 import almanac.reference.FileSize;
+import almanac.reference.LateUndo;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,6 +26,17 @@ final class Model {
 
     private final Map<Long, Map<String, String>> renames = new HashMap<>();
 
+    private final NavigableMap<Long, Kind> kinds = new TreeMap<>();
+    private final NavigableMap<Long, LateUndo.Later> mergesAndRepeats = new TreeMap<>();
+
+    /** What begins an era. A drop counts as a restore. */
+    enum Kind {
+        MERGE,
+        REPEAT,
+        REPLACE,
+        RESTORE
+    }
+
     /** The versions from one upload, restore or drop to the next. */
     private record Era(DataFile file, Map<String, NavigableMap<Long, Edited>> keys) {}
 
@@ -35,7 +48,7 @@ final class Model {
     Model recovered(long version, long jump) {
         Model model = new Model();
         model.settleMillis = settleMillis;
-        model.beginEra(jump, file(version));
+        model.beginEra(jump, file(version), Kind.RESTORE);
         model.setExists(jump, exists(version));
         edits(version).forEach((key, edited) -> model.write(jump, key, edited));
         return model;
@@ -49,7 +62,8 @@ final class Model {
         existence.put(version, exists);
     }
 
-    void beginEra(long version, DataFile file) {
+    void beginEra(long version, DataFile file, Kind kind) {
+        kinds.put(version, kind);
         eras.put(version, new Era(file, new HashMap<>()));
     }
 
@@ -62,17 +76,28 @@ final class Model {
         renames.put(version, names);
     }
 
-    /** How many uploads, restores and drops came after one version, up to another. */
-    int erasBetween(long after, long last) {
-        return after >= last ? 0 : eras.subMap(after, false, last, true).size();
+    /** The uploads, restores and drops after one version, up to another. */
+    NavigableMap<Long, Kind> erasBetween(long after, long last) {
+        return kinds.subMap(after, false, Math.max(after, last), true);
     }
 
-    /** As {@link #erasBetween}, but an era without a file counts only while it is the current one. */
+    void noteForUndo(long version, LateUndo.Later upload) {
+        mergesAndRepeats.put(version, upload);
+    }
+
+    List<LateUndo.Later> mergesAndRepeatsBetween(long after, long last) {
+        return List.copyOf(mergesAndRepeats
+                .subMap(after, false, Math.max(after, last), true)
+                .values());
+    }
+
+    /** How many of those take a place in the history. An era without a file counts only while it is the current one. */
     long uploadsBetween(long after, long last) {
         if (after >= last) {
             return 0;
         }
-        NavigableMap<Long, Era> later = eras.subMap(after, false, last, true);
+        NavigableMap<Long, Kind> later = new TreeMap<>(erasBetween(after, last));
+        later.values().removeIf(kind -> kind == Kind.MERGE || kind == Kind.REPEAT);
         return later.keySet().stream()
                 .filter(version ->
                         version.equals(later.lastKey()) || !file(version).equals(DataFile.NONE))

@@ -55,7 +55,8 @@ final class Refusals {
             case "row_changed" -> request instanceof Edits edits && conditionFails(edits, first, last);
             case "conflict" ->
                 !(request instanceof Edits)
-                        && (model.erasBetween(base, last) > 0
+                        && (new Merge(model, request, base, last).hasRival()
+                                || new Merge(model, request, base, last).undoesRepeat()
                                 || last > base && (write.options().refusesEdits() || !model.exists(base))
                                 || editsConflict(write, base, last));
             case "schema_mismatch" ->

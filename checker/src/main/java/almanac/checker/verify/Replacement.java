@@ -4,6 +4,7 @@ import almanac.checker.record.DataFile;
 import almanac.checker.record.Request;
 import almanac.reference.Count;
 import almanac.reference.Incoming.Rows;
+import almanac.reference.LateUndo;
 import almanac.reference.Meeting;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,12 +37,12 @@ final class Replacement {
         if (!checkAllowed(report)) {
             return false;
         }
-        String kind = write.request().getClass().getSimpleName();
+        String request = write.request().getClass().getSimpleName();
         Stream.of(Count.values())
                 .filter(count -> !meeting.counted(count).isEmpty())
-                .forEach(count -> report.saw("commits with " + count.field + ": " + kind));
+                .forEach(count -> report.saw("commits with " + count.field + ": " + request));
         if (merge.changesColumns()) {
-            report.saw("commits that changed columns: " + kind);
+            report.saw("commits that changed columns: " + request);
         }
         if (write.request() instanceof Request.Upload upload) {
             model.setRenames(write.version(), upload.renames());
@@ -49,10 +50,42 @@ final class Replacement {
             checkCounts(report);
             checkDifference(upload.file(), report);
         }
-        model.beginEra(write.version(), merge.file());
+        Model.Kind kind = kind(report);
+        boolean carriesOn = kind == Model.Kind.MERGE || kind == Model.Kind.REPEAT;
+        DataFile file = merge.file();
+        if (carriesOn) {
+            model.noteForUndo(
+                    write.version(),
+                    new LateUndo.Later(
+                            merge.isMerge() ? file::names : null, model.edits(merge.before()), meeting.edits()));
+        }
+        if (!model.erasBetween(merge.base(), merge.before()).isEmpty()) {
+            report.saw("commits that met other uploads: " + kind);
+        }
+        model.beginEra(write.version(), file, kind);
         model.setExists(write.version(), true);
-        meeting.edits().forEach((key, edited) -> model.write(write.version(), key, edited));
+        (carriesOn ? meeting.editsAndEnded() : meeting.edits())
+                .forEach((key, edited) -> model.write(write.version(), key, edited));
         return true;
+    }
+
+    /** A file that only later merges make the table's may count as a repeat, or not. */
+    private Model.Kind kind(Report report) {
+        if (!(write.request() instanceof Request.Upload upload)) {
+            return Model.Kind.RESTORE;
+        }
+
+        boolean repeats = !merge.isMerge()
+                && model.exists(merge.before())
+                && upload.renames().isEmpty()
+                && !meeting.endsAnEdit()
+                && model.digest(merge.file()).equals(model.digest(model.file(merge.before())));
+        boolean isCalledRepeat = write.result().path("repeat").asBoolean(repeats);
+        report.check(
+                Promise.UPLOAD_COUNTS,
+                isCalledRepeat == repeats || repeats && !merge.laterMerges().isEmpty(),
+                () -> "Expected repeat=" + repeats + ": " + write);
+        return merge.isMerge() ? Model.Kind.MERGE : isCalledRepeat ? Model.Kind.REPEAT : Model.Kind.REPLACE;
     }
 
     /** A dry run's reply is what a commit on top of its version would do. */
@@ -77,11 +110,15 @@ final class Replacement {
     }
 
     private void checkCounts(Report report) {
-        long rows = model.size(merge.file()).rows();
-        long previousRows = model.size(model.file(merge.before())).rows();
+        long rows = model.size(merge.ownFile()).rows();
+        long previousRows = model.size(merge.previousFile()).rows();
         report.check(
                 Promise.UPLOAD_COUNTS,
-                write.count("rows") == rows && write.count("previous_rows") == previousRows && countsFit(),
+                write.count("rows") == rows
+                        && write.count("previous_rows") == previousRows
+                        && write.result().path("rebased_merges").asLong(0)
+                                == merge.laterMerges().size()
+                        && countsFit(),
                 () -> "Expected %d rows after %d, and %s: %s".formatted(rows, previousRows, meeting, write));
     }
 
@@ -125,9 +162,11 @@ final class Replacement {
         boolean allowed = base >= 0
                 && base <= merge.before()
                 && (declared == null || declared == base)
-                && model.erasBetween(base, merge.before()) == 0
+                && !merge.hasRival()
+                && !merge.undoesRepeat()
                 && !(write.options().refusesEdits()
-                        && !meeting.counted(Count.REBASED).isEmpty())
+                        && !(meeting.counted(Count.REBASED).isEmpty()
+                                && model.erasBetween(base, merge.before()).isEmpty()))
                 && !meeting.refusesClash();
         if (!report.check(Promise.UPLOAD_CONFLICTS, allowed, write::toString)) {
             return false;

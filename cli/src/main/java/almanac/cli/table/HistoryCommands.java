@@ -9,6 +9,7 @@ import almanac.cli.upload.BaseOptions;
 import almanac.client.Change;
 import almanac.client.JsonTree;
 import almanac.client.Page;
+import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.UploadOptions;
 import java.util.ArrayList;
@@ -98,11 +99,14 @@ public final class HistoryCommands {
 
     @Command(
             name = "undo",
-            description = {"Take an upload back.", "What it overwrote returns, and edits made during and after it stay."
-            },
+            description = {"Take an upload back.", "What it overwrote returns, and the edits and merges since stay."},
             footer = {"  almanac history acme/prices", "  almanac undo acme/prices UPLOAD"})
     public static final class Undo extends TableCommand {
-        @Parameters(index = "1", paramLabel = "UPLOAD", description = "The upload's id, which `history` shows.")
+        @Parameters(
+                index = "1",
+                paramLabel = "UPLOAD",
+                description =
+                        "The upload's id, which `history` shows. `table show` has the last new file's as `undoable`.")
         String upload = "";
 
         @Mixin
@@ -110,7 +114,16 @@ public final class HistoryCommands {
 
         @Override
         protected Exit run(Table table) {
-            return saved("Undid upload " + upload, table.upload(upload).undo(idempotencyKey.options()));
+            try {
+                return saved("Undid upload " + upload, table.upload(upload).undo(idempotencyKey.options()));
+            } catch (RefusedException refused) {
+                JsonTree error = refused.problem().json().path("error");
+                if (error.hasNonNull("first")) {
+                    output.remark("To take the file's first sending back: almanac undo " + table.name() + " "
+                            + Text.inert(error.required("first").asString()));
+                }
+                throw refused;
+            }
         }
     }
 }

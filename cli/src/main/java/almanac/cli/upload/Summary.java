@@ -66,6 +66,9 @@ final class Summary {
                     "Key: " + result.keyColumn() + (result.match() == Match.EXACT ? "" : " (" + result.match() + ")")
                             + ". Columns: " + String.join(", ", result.columns()) + "."));
         }
+        if (result.rebasedMerges() > 0) {
+            lines.add("It also has the rows of " + count(result.rebasedMerges(), "merge") + " that came meanwhile.");
+        }
         if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() + result.settledEdits() > 0) {
             lines.add("Edited rows: %s put on top of the file, %s kept, %s overwritten, %s settled."
                             .formatted(
@@ -101,6 +104,12 @@ final class Summary {
     }
 
     private static String undoHint(TableName table, UploadResult result) {
+        if (result.isRepeat()) {
+            return "The table had this file already."
+                    + result.first()
+                            .map(first -> " To take its first sending back: almanac undo " + table + " " + first)
+                            .orElse("");
+        }
         return "To take it back: almanac undo " + table + " " + result.upload();
     }
 

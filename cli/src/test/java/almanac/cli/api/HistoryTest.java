@@ -44,7 +44,7 @@ class HistoryTest extends ApiContract {
                 .ok();
         http.patch(table + "/rows/a", "{'price':'8'}").ok();
         for (int upload = 0; upload < 4; upload++) {
-            replace("", PRICES).ok();
+            replace("", PRICES + "z,New," + upload + "\n").ok();
         }
 
         assertHas(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,54 @@ class MergesTest extends ApiContract {
         assertThat(keyed.post(table + "/merge?delete_column=gone&expect_rows=3", CHANGES)
                         .ok())
                 .isEqualTo(reply);
+    }
+
+    @Test
+    void feedsThatOverlapEachOtherAndAReplaceAreAllSaved() {
+        http.post(table + "/replace", PRICES).ok();
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().path("upload").asString();
+        http.put(upload + "/parts/1", "sku,name,price\na,Apricot,9\nfeed0,Old,0\n")
+                .ok();
+
+        IntStream.range(0, 4)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        4,
+                        feed -> IntStream.rangeClosed(1, 10)
+                                .mapToObj(price -> http.post(
+                                        table + "/merge", "sku,name,price\nfeed" + feed + ",Fed," + price + "\n"))
+                                .toList()))
+                .flatMap(List::stream)
+                .forEach(reply -> reply.ok());
+
+        assertHas(
+                http.post(upload + "/commit", "{\"parts\":1}").ok(),
+                "{'rebased_merges':40,'rows':2,'previous_rows':3}");
+        assertThat(rows())
+                .containsExactly("a,Apricot,9", "feed0,Fed,10", "feed1,Fed,10", "feed2,Fed,10", "feed3,Fed,10");
+    }
+
+    @Test
+    void fileThatWasSentFourTimesIsUndoneByItsFirstSending() {
+        http.post(table + "/replace", PRICES).ok();
+        List<JsonNode> sent = IntStream.range(0, 4)
+                .mapToObj(_ -> http.post(table + "/replace", "sku,name,price\na,Wrong,0\n")
+                        .ok())
+                .toList();
+        String first = sent.getFirst().path("upload").asString();
+        http.post(table + "/merge?delete_column=gone", CHANGES).ok();
+
+        assertHas(sent.getLast(), "{'repeat':true,'first':'" + first + "'}");
+        JsonNode described = http.get(table).ok();
+        assertHas(described, "{'oldest_version':1,'kept_versions':[1]}");
+        assertHas(described.path("undoable"), "{'version':2,'upload':'" + first + "'}");
+        assertHas(
+                http.post(table + "/uploads/" + sent.getLast().path("upload").asString() + "/undo", "")
+                        .fails(409, "conflict"),
+                "{'first':'" + first + "'}");
+        assertHas(http.post(table + "/uploads/" + first + "/undo", "").ok(), "{'rebased_merges':1}");
+        assertThat(rows()).containsExactly("a,Apple,1", "b,Bean,20", "d,Date,4");
     }
 
     @Test

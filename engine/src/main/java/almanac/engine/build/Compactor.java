@@ -7,6 +7,7 @@ import almanac.engine.history.ClearedKeys;
 import almanac.engine.history.History;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
+import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
@@ -104,6 +105,9 @@ public final class Compactor {
         node.catalog().awaitRevision(merge.generation());
         Claims.Source source = Claims.Source.of(node.pointer(merge.table()));
         Table table = node.table(merge.table());
+        if (Collections.indexOfSubList(table.lineage().trail().runs(), merge.inputs()) >= 0) {
+            return compactTrail(merge, table, source);
+        }
         int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
         boolean isOfFile = Collections.indexOfSubList(table.base().file().differences(), merge.inputs()) >= 0;
         int firstNotes = Collections.indexOfSubList(table.base().notes(), merge.inputs());
@@ -139,8 +143,9 @@ public final class Compactor {
                 staging.add(run.files());
                 staging.awaitBriefly();
             }
-            List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
-            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, newestDropped.get(), guards));
+
+            writes.send(
+                    merge.table(), new Operation.Compact(merge.inputs(), run, newestDropped.get(), output.guards()));
             // No edit waits for this.
             node.scheduler()
                     .start(
@@ -152,12 +157,22 @@ public final class Compactor {
         return true;
     }
 
-    /** No upload that is open, or may yet be opened, has a base before this version. */
+    private boolean compactTrail(MergeRuns merge, Table table, Claims.Source source) {
+        long through = forgettableVersion(merge.table(), table);
+        try (Output output = new Output(new Label(merge.table(), merge.generation()), source)) {
+            Run run = Traces.merge(node, merge.inputs(), table.hash(), through, output::objects);
+            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, through, output.guards()));
+        }
+        return true;
+    }
+
+    /** No upload or undo that is open, or may yet be opened, has a base before this version. */
     private long forgettableVersion(TableName name, Table table) {
         long openBases =
                 Upload.of(node.catalog(), name).mapToLong(Upload::base).min().orElse(Long.MAX_VALUE);
         long oldest = history.oldestCommit(table);
-        return oldest <= 1 ? 0 : Math.min(openBases, oldest);
+        long undoable = history.keepsUndo(table) ? table.lineage().tenure().version() : oldest;
+        return oldest <= 1 ? 0 : Math.min(openBases, Math.min(oldest, undoable));
     }
 
     /**
@@ -188,6 +203,10 @@ public final class Compactor {
         Output(Label label, Claims.Source source) {
             this.source = source;
             this.label = label;
+        }
+
+        List<PointerStore.Condition> guards() {
+            return claim == null ? List.of() : List.of(claim.guard());
         }
 
         ObjectWriter objects() {

@@ -26,7 +26,7 @@ final class CopiedFile {
 
     private int turn;
 
-    /** For an upload that is open, since no purge is committed beside one. */
+    /** After a later purge its rows may lack erased ones, but then the merge is built again. */
     CopiedFile(Node node, TableName table, long baseVersion) {
         this.node = node;
         this.table = table;

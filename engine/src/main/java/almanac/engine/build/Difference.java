@@ -62,6 +62,8 @@ final class Difference {
     private final Node node;
     private final PreviousFile.Open previous;
     private final TableView view;
+    private final Repeats repeats;
+    private final boolean hasRemovedRepeats;
     private final RoaringBitmap repeated;
     /** Whether the rows that were replaced were all noted as the file arrived, so that few need looking up again. */
     private final boolean knowsReplaced;
@@ -90,6 +92,8 @@ final class Difference {
         this.node = node;
         this.previous = previous;
         this.view = previous.local().view();
+        this.repeats = repeats;
+        this.hasRemovedRepeats = repeats.removedByMerges() > 0;
         this.repeated = repeats.rows();
         RoaringBitmap replaced = repeats.replaced();
         this.knowsReplaced = replaced != null;
@@ -165,6 +169,8 @@ final class Difference {
                             numbers == null ? -1 : numbers.rowOf(keys.get(index)),
                             isUnchanged[index],
                             keptRows);
+                } else if (hasRemovedRepeats) {
+                    repeats.countAsNew(requireNonNull(numbers).rowOf(keys.get(index)));
                 }
             });
             for (int index = 0; index < isUnchanged.length; index++) {
@@ -202,7 +208,7 @@ final class Difference {
             return;
         } else if (!repeated.contains((int) number)) {
             keptRows.add((int) number);
-        } else if (!isUnchanged) {
+        } else if (!isUnchanged && !repeats.isMerged(number)) {
             throw Duplicates.refusal(key.bytes());
         }
         changed.add(isUnchanged ? 0 : 1);

@@ -40,7 +40,8 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
         if (room == 0 || (repeats.isEmpty() ? !isLikeKeyedFile(schema, fresh) : bytes > room)) {
             return null;
         }
-        PreviousFile.Open previous = arrivals.previous.open(table);
+        PreviousFile.Open previous = arrivals.previous.openAsOf(table);
+        repeats.allowForMerges(node, table, upload.base(), previous.local());
         LongFunction<Difference.Result> compare = spareBytes -> new Difference(
                         node, previous, repeats, upload.options().duplicates(), fresh, spareBytes)
                 .write(table.isCountSure(), objects, saved -> {
@@ -61,6 +62,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
         try (writer) {
             Permits adding = new Permits(node.scheduler(), 1);
             LocalTables.Local local = arrivals.previous.open(table).local();
+            repeats.allowForMerges(node, table, upload.base(), local);
             RoaringBitmap repeated = repeats.rows();
             OpenRows rows = requireNonNull(local.view().rows()).all();
             Packing packing = arrivals.packing(table.schema(), table.hash());

@@ -1,5 +1,7 @@
 package almanac.engine.build;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.AlmanacException;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
@@ -15,6 +17,7 @@ import almanac.format.rule.Terms;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,19 +65,19 @@ public final class HeadStart implements AutoCloseable {
         beganMillis = node.nowMillis();
         rehearsed = node.scheduler()
                 .spawn(() -> Tasks.attempt("rehearse a rebase", () -> {
-                    rehearsal = rebaser.rehearse(table, nothing());
+                    rehearsal = rebaser.rehearse(table, nothing(table));
                     rehearsal.rebased().edits().forEach(run -> staging.add(run.files()));
                 }));
     }
 
-    /** What is done before the rebaser meets the table as it is now, for a file that has all arrived. */
-    public Rebased before(Rebaser rebaser, Replacement replacement) {
+    /** What is done of the first round, for a file that has all arrived and is up to date with that table. */
+    public Rebased before(Table table, Replacement replacement, Supplier<ObjectWriter> objects) {
         if (replacement.changes() == null) {
             close();
-            return nothing();
+            return nothing(table);
         }
         node.await(rehearsed);
-        Rebased nothing = nothing();
+        Rebased nothing = nothing(table);
         // The later rounds read the runs that the rehearsal has seen, and those last only as long as the history.
         if (rehearsal == null
                 || nothing.terms().nowMillis() >= rehearsal.untilMillis()
@@ -82,7 +85,10 @@ public final class HeadStart implements AutoCloseable {
             return nothing;
         }
         try {
-            return rebaser.correct(rehearsal, nothing.terms());
+            Rebaser.Rehearsal upToDate = requireNonNull(rehearsing).carryOn(rehearsal, table);
+            return nothing.terms().nowMillis() >= upToDate.untilMillis()
+                    ? nothing
+                    : new Rebaser(node, upload.table(), replacement, objects).correct(upToDate, nothing.terms());
         } catch (AlmanacException | MissingObjectException _) {
             // Only the table as it is now can give cause for a refusal.
             return nothing;
@@ -97,8 +103,8 @@ public final class HeadStart implements AutoCloseable {
         }
     }
 
-    private Rebased nothing() {
+    public Rebased nothing(Table table) {
         boolean reportMayStop = upload.plan().replacesFile() && node.settings().pastUploads() > 0;
-        return Rebased.nothing(upload.terms(node.clock().read()), reportMayStop);
+        return Rebased.nothing(upload.after(table).terms(node.clock().read()), reportMayStop);
     }
 }

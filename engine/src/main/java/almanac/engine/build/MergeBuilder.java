@@ -29,6 +29,7 @@ import almanac.format.rows.Packing;
 import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSet;
 import almanac.format.rule.Notes;
+import almanac.format.rule.Trace;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
@@ -70,8 +71,7 @@ public final class MergeBuilder {
     }
 
     public Merged build(RowSet rows, ObjectWriter objects) {
-        Run named = workshop.mergeInTurn(upload.table().tenant(), rows.recordBytes(), () -> write(rows, objects));
-        return new Merged(named, changes);
+        return workshop.mergeInTurn(upload.table().tenant(), rows.recordBytes(), () -> write(rows, objects));
     }
 
     /** Of the rows that purges took out of the previous file, those that the merge has not named. */
@@ -111,7 +111,7 @@ public final class MergeBuilder {
         }
     }
 
-    private Run write(RowSet rows, ObjectWriter objects) {
+    private Merged write(RowSet rows, ObjectWriter objects) {
         long memoryBytes = Math.min(
                 workshop.differenceBytes() / SORTED_PART, 4L * node.sizes().keyedBytes());
         SortedRows sorted = new SortedRows(
@@ -124,6 +124,7 @@ public final class MergeBuilder {
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);
         long partitionBytes = Workspace.PARTITION_COPIES * (rows.recordBytes() >> runBits)
                 + (upload.plan().commits() ? 0 : node.sizes().runFileBytes());
+        RunWriter traces = new RunWriter(node, () -> objects, table.hash(), runBits);
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
         Tasks.forEach(
                 node.scheduler(),
@@ -131,11 +132,18 @@ public final class MergeBuilder {
                 1 << AT_ONCE_BITS,
                 partition -> node.workspace().run(upload.table().tenant(), partitionBytes, () -> {
                     RunBuffer records = new RunBuffer();
+                    RunBuffer keys = new RunBuffer();
                     OldRows oldRecords = upload.plan().commits() ? null : new OldRows(objects);
                     for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
-                        compare(slice, sorted.read(slice), records, oldRecords);
+                        SortedRows.Some some = sorted.read(slice);
+                        compare(slice, some, records, oldRecords);
+                        node.compute(() -> {
+                            some.keys().forEach(key -> keys.add(key, Trace.NAMED));
+                            return true;
+                        });
                     }
                     run.add(partition, records);
+                    traces.add(partition, keys);
                     if (oldRecords != null) {
                         before.add(partition, oldRecords.records);
                     }
@@ -143,7 +151,7 @@ public final class MergeBuilder {
         if (!upload.plan().commits()) {
             namedBefore.add(before.finish());
         }
-        return run.finish();
+        return new Merged(run.finish(), traces.finish(), changes);
     }
 
     private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable OldRows oldOut) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
     /** @param file as it was laid out when it was opened. Its differences may have been merged since */
-    record Open(LocalTables.Local local, FileLayer file) {}
+    record Open(LocalTables.Local local, long baseVersion, FileLayer file) {}
 
     private final Damage damage;
     private final PreviousFiles files;
@@ -46,13 +46,25 @@ public final class PreviousFile implements AutoCloseable {
         return open;
     }
 
+    /** As {@link #open}, and with the merges that have come since that. The row files are the same, and stay open. */
+    Open openAsOf(Table table) {
+        Open was = open(table);
+        if (was.baseVersion() != table.base().version()) {
+            open = null;
+            try (LocalTables.Local _ = was.local()) {
+                return open(table);
+            }
+        }
+        return was;
+    }
+
     Open open(Table table) {
         if (open == null) {
             LocalTables.Local opened = damage.explaining(name, () -> files.open(name, table));
             if (open != null || isClosed) {
                 opened.close();
             } else {
-                open = new Open(opened, table.base().file());
+                open = new Open(opened, table.base().version(), table.base().file());
             }
         }
         if (open == null) {

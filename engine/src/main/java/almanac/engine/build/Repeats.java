@@ -3,16 +3,25 @@ package almanac.engine.build;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.ErrorCode;
+import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Received;
 import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.Nearby;
+import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
 import almanac.format.rows.OpenRows;
 import almanac.format.snapshot.Table;
+import almanac.format.view.Overlay;
+import almanac.format.view.RowMatcher;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +39,12 @@ public final class Repeats {
     private final RoaringBitmap rows = new RoaringBitmap();
     private final RoaringBitmap replaced = new RoaringBitmap();
     private boolean isAllCompared = true;
+
+    /** The repeated rows that later merges have named. */
+    private final RoaringBitmap merged = new RoaringBitmap();
+
+    /** Those of them that the previous file no longer has. They are not among {@link #rows}. */
+    private final RoaringBitmap removed = new RoaringBitmap();
 
     /** Those of all the parts, which must have been compared with the table's row set. */
     public static Repeats of(Node node, List<Received> parts, Table table, PreviousFile previous) {
@@ -60,6 +75,54 @@ public final class Repeats {
             replaced.or(chunk.replaced());
         }
         isAllCompared &= repeated != null || chunk.fresh().rows() == 0;
+    }
+
+    /**
+     * The rows were compared with the file as it was then. Merges after the upload's base may have changed it since, and
+     * {@code previous} is as they left it. Their rows outrank the upload's, which only counts those keys.
+     */
+    void allowForMerges(Node node, Table table, long base, LocalTables.Local previous) {
+        List<Run> trail = table.lineage().trail().after(base);
+        if (trail.isEmpty()) {
+            return;
+        }
+        isAllCompared = false;
+        SliceReader reader = node.slices(table.hash(), Nearby.NONE, ObjectStore.Lane.BULK);
+        for (Slice slice : rows.isEmpty() ? List.<Slice>of() : Slice.ALL.split(Traces.sliceBits(node, trail))) {
+            List<Key> keys = Traces.keysAfter(node, reader, trail, base, slice);
+            previous.compute(() -> {
+                RowMatcher numbers = new RowMatcher(previous.view());
+                Value[] now = Overlay.newest(
+                        previous.view().layers(),
+                        keys.stream().mapToLong(Key::hash).toArray(),
+                        index -> keys.get(index).bytes());
+                for (int index = 0; index < now.length; index++) {
+                    long number = numbers.rowOf(keys.get(index));
+                    if (number >= 0 && rows.contains((int) number)) {
+                        merged.add((int) number);
+                        if (now[index] != null && now[index].kind().deletes()) {
+                            removed.add((int) number);
+                        }
+                    }
+                }
+                return true;
+            });
+        }
+        rows.andNot(removed);
+    }
+
+    boolean isMerged(long number) {
+        return merged.contains((int) number);
+    }
+
+    /** How many keys the upload has that show nowhere, since merges have removed their rows. */
+    public synchronized long removedByMerges() {
+        return removed.getLongCardinality();
+    }
+
+    /** The upload has that row's key among its new rows too, where it counts. Any thread. */
+    synchronized void countAsNew(long number) {
+        removed.remove((int) number);
     }
 
     /** Null unless it is complete, and no key is both repeated and replaced. */

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
  * at any time: that fails the writer's swap, and loses nothing.
  */
 public final class Claims {
+    /** @param pausesMergesOf a table that is being purged */
     public record Claim(
-            String node, @Nullable FileRef pinned, @Nullable Source source) {
+            String node,
+            @Nullable FileRef pinned,
+            @Nullable Source source,
+            @Nullable String pausesMergesOf) {
         public static final Family<Claim> FAMILY = Family.of("claim/", Claim.class);
     }
 
@@ -87,10 +91,18 @@ public final class Claims {
     }
 
     public Held open(@Nullable FileRef pinned, @Nullable Source source) {
+        return open(new Claim(self, pinned, source, null));
+    }
+
+    public Held openPausing(String table) {
+        return open(new Claim(self, null, null, table));
+    }
+
+    private Held open(Claim claim) {
         Versioned<Claim> absent = catalog.read(Claim.FAMILY, Ids.text(Ids.next(scheduler)));
         hold(absent.key());
         try {
-            catalog.swap(new Transaction().replace(absent, new Claim(self, pinned, source)));
+            catalog.swap(new Transaction().replace(absent, claim));
             Versioned<Claim> opened = catalog.read(Claim.FAMILY, absent.name());
             if (opened.value() == null) {
                 throw ErrorCode.UNAVAILABLE.because("This node was too slow and lost its claim. Try again.");

@@ -9,10 +9,16 @@ import java.util.Objects;
  * What has expired. Ages are told by revisions and by time that a cleaner saw pass, so no jump of a clock expires
  * anything.
  */
-public record Horizon(long elapsedMillis, Window history, Window outcomes, Window idleUploads, Window relocation) {
+public record Horizon(
+        long elapsedMillis, Window history, Window outcomes, Window idleUploads, Window relocation, Window undo) {
     public static final Family<Horizon> FAMILY = Family.of("horizon", Horizon.class);
     private static final Window EMPTY = new Window(0, List.of());
-    private static final Horizon START = new Horizon(0, EMPTY, EMPTY, EMPTY, EMPTY);
+    private static final Horizon START = new Horizon(0, EMPTY, EMPTY, EMPTY, EMPTY, EMPTY);
+
+    /** A record of 0.2.0 has no window for undos. */
+    public Horizon {
+        undo = Objects.requireNonNullElse(undo, EMPTY);
+    }
 
     /** The store had reached a revision at a time. */
     public record Mark(long elapsedMillis, long revision) {}
@@ -46,7 +52,7 @@ public record Horizon(long elapsedMillis, Window history, Window outcomes, Windo
 
     /** What a backup keeps: the time, which notes refer to, and none of the revisions. */
     public Horizon timeAlone() {
-        return new Horizon(elapsedMillis, EMPTY, EMPTY, EMPTY, EMPTY);
+        return new Horizon(elapsedMillis, EMPTY, EMPTY, EMPTY, EMPTY, EMPTY);
     }
 
     public Horizon advance(long passedMillis, long revision, Settings settings) {
@@ -56,6 +62,7 @@ public record Horizon(long elapsedMillis, Window history, Window outcomes, Windo
                 history.advance(now, settings.historyMillis()),
                 outcomes.advance(now, settings.idempotencyMillis()),
                 idleUploads.advance(now, settings.uploadIdleMillis()),
-                relocation.advance(now, settings.relocationMillis()));
+                relocation.advance(now, settings.relocationMillis()),
+                undo.advance(now, settings.undoMillis()));
     }
 }

@@ -57,7 +57,8 @@ public final class SteadyClock {
             }
             long askedAtMillis = scheduler.monotonicMillis();
             Horizon last = Horizon.of(catalog);
-            Horizon own = new Horizon(millis(), last.history(), last.outcomes(), last.idleUploads(), last.relocation());
+            Horizon own = new Horizon(
+                    millis(), last.history(), last.outcomes(), last.idleUploads(), last.relocation(), last.undo());
             // A conflict may be with this very swap.
             if (catalog.swap(new Transaction().replace(catalog.read(Horizon.FAMILY, ""), own))
                     || own.equals(Horizon.of(catalog))) {

@@ -189,7 +189,7 @@ public final class Cleaner {
                 .map(claim -> Objects.requireNonNull(claim.get().source()).table())
                 .collect(Collectors.toSet());
 
-        Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
+        Marks.Live live = marks.mark(pointers, pins, horizon);
         // A purge may keep a table's file, so what it left is known only while the table can be read.
         erasures.stream()
                 .filter(erasure -> marks.hasRead(erasure.name()))

@@ -9,12 +9,14 @@ import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -24,9 +26,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
 final class Marks {
@@ -40,6 +46,7 @@ final class Marks {
      * @param owners of segments and runs
      * @param dataFiles the objects of its base
      * @param past the earlier bases that it keeps
+     * @param kept the versions that it keeps beyond the history
      * @param oldestClaim whose packs the table needs
      * @param copyBytes what a copy of the table holds
      * @param committed the revision of its version's commit
@@ -50,10 +57,18 @@ final class Marks {
             long[] owners,
             List<Address.Stored> dataFiles,
             List<Base.Past> past,
+            List<KeptReach> kept,
             long oldestClaim,
             long copyBytes,
             long committed,
-            long newestOutcome) {}
+            long newestOutcome) {
+        boolean isWhole() {
+            return kept.stream().allMatch(each -> each.reach() != null);
+        }
+    }
+
+    /** @param reach null while its snapshot can't be read. Its data files stay all the same, as a past base's */
+    record KeptReach(Kept version, @Nullable Reach reach) {}
 
     /**
      * What all the tables and pins reach.
@@ -83,15 +98,18 @@ final class Marks {
     }
 
     /** Tables and pins that were all read from the mirror at one revision. */
-    Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, long historyRevision) {
+    Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, Horizon horizon) {
         Troubles troubles = node.scheduler().troubles();
         Map<FileRef, Long> unreadable = new HashMap<>();
         Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = pointers.get(index);
             FileRef snapshot = pointer.get().snapshot();
             Reach known = tables.get(pointer.name());
-            if ((known == null || !known.snapshot().equals(snapshot))
-                    && !troubles.attempt(READ, pointer.name(), () -> tables.put(pointer.name(), reach(snapshot)))) {
+            if ((known == null || !known.snapshot().equals(snapshot) || !known.isWhole())
+                    && !troubles.attempt(
+                            READ,
+                            pointer.name(),
+                            () -> tables.put(pointer.name(), reach(snapshot, table -> kept(table, known, horizon))))) {
                 tables.remove(pointer.name());
                 unreadable.put(snapshot, pointer.generation());
             }
@@ -106,35 +124,42 @@ final class Marks {
             }
         }
         List<Reach> current = List.copyOf(tables.values());
-        return node.compute(() -> live(current, pinned, unreadable, historyRevision));
+        return node.compute(() -> live(current, pinned, unreadable, horizon));
     }
 
     private void addPinned(FileRef pin, List<Reach> reaches) {
         try {
-            reaches.add(reach(pin));
+            reaches.add(reach(pin, _ -> List.of()));
         } catch (MissingObjectException _) {
             // The pin came too late, and its holder finds that out.
         }
     }
 
-    private static Live live(
-            List<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, long historyRevision) {
+    private static Live live(List<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
         Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
-        current.forEach(reach -> add(reach, historyRevision, live));
+        current.forEach(reach -> add(reach, horizon, live));
         if (!unreadable.isEmpty()) {
             live.owners().stream().filter(Ids::isRandom).forEach(live.ofOneTable()::add);
             live.dataFiles().forEach(file -> live.ofOneTable().add(file.owner()));
             live.ofOneTable().addAll(live.pastBases());
         }
-        pinned.forEach(reach -> add(reach, historyRevision, live));
+        pinned.forEach(reach -> add(reach, horizon, live));
         return live;
     }
 
-    private static void add(Reach reach, long historyRevision, Live live) {
+    private static void add(Reach reach, Horizon horizon, Live live) {
         Arrays.stream(reach.owners()).forEach(live.owners()::add);
         live.dataFiles().addAll(reach.dataFiles());
+        Set<Long> keptEnds = new HashSet<>();
+        for (KeptReach kept : reach.kept()) {
+            if (kept.version().endRevision() >= horizon.undo().expiredBefore()) {
+                keptEnds.add(kept.version().endRevision());
+                Optional.ofNullable(kept.reach()).ifPresent(its -> add(its, horizon, live));
+            }
+        }
         reach.past().stream()
-                .filter(base -> base.endRevision() >= historyRevision)
+                .filter(base -> base.endRevision() >= horizon.history().expiredBefore()
+                        || keptEnds.contains(base.endRevision()))
                 .forEach(base -> live.pastBases().addAll(base.owners()));
     }
 
@@ -172,7 +197,28 @@ final class Marks {
                 .toList();
     }
 
-    private Reach reach(FileRef stored) {
+    private List<KeptReach> kept(Table table, @Nullable Reach known, Horizon horizon) {
+        List<KeptReach> read = known == null ? List.of() : known.kept();
+        return table.lineage().keptSince(horizon.undo().expiredBefore()).stream()
+                .map(version -> read.stream()
+                        .filter(each -> each.version().equals(version) && each.reach() != null)
+                        .findAny()
+                        .orElseGet(() -> kept(version)))
+                .toList();
+    }
+
+    private KeptReach kept(Kept version) {
+        try {
+            return new KeptReach(version, reach(version.snapshot(), _ -> List.of()));
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            return new KeptReach(version, null);
+        }
+    }
+
+    private Reach reach(FileRef stored, Function<Table, List<KeptReach>> keptBy) {
         Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK)));
         Table table = node.snapshots().withBase(snapshot);
         Base base = table.base();
@@ -181,7 +227,12 @@ final class Marks {
         files.addAll(base.files());
         Set<Long> owners = new HashSet<>();
         List<Address.Stored> dataFiles = new ArrayList<>();
-        long oldestClaim = Long.MAX_VALUE;
+        List<KeptReach> kept = keptBy.apply(table);
+        long oldestClaim = kept.stream()
+                .map(KeptReach::reach)
+                .filter(Objects::nonNull)
+                .mapToLong(Reach::oldestClaim)
+                .reduce(Long.MAX_VALUE, Math::min);
         for (FileRef file : files) {
             if (file.address() instanceof Address.Packed packed) {
                 owners.add(packed.claim());
@@ -197,6 +248,7 @@ final class Marks {
                 owners.stream().mapToLong(Long::longValue).toArray(),
                 List.copyOf(dataFiles),
                 base.past(),
+                kept,
                 oldestClaim,
                 table.bytes(),
                 snapshot.commit().revision(),

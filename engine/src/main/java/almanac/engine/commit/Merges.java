@@ -80,6 +80,7 @@ final class Merges {
         FileLayer file = table.base().file();
         startIfDue(file.differences(), DifferenceRoom.of(file, node.sizes()).mergeBytes(), generation);
         startIfDue(table.base().notes(), Long.MAX_VALUE, generation);
+        startIfDue(table.lineage().trail().runs(), Long.MAX_VALUE, generation);
     }
 
     private void startIfDue(List<Run> runs, long maxBytes, CompletableFuture<Long> generation) {

@@ -21,6 +21,7 @@ import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,15 @@ public final class PurgeOperations {
         this.draft = draft;
     }
 
-    /** An open upload may rest on the previous file, or hold its rows. */
+    /** An open upload may rest on the previous file, or hold its rows. A merge that does is built again. */
+    public static Optional<Upload> holdingUp(Catalog catalog, TableName name) {
+        return Upload.of(catalog, name)
+                .filter(upload -> !upload.outlastsPurges())
+                .findAny();
+    }
+
     public static void requireNoUpload(Catalog catalog, TableName name) {
-        Upload.of(catalog, name).findAny().ifPresent(upload -> {
+        holdingUp(catalog, name).ifPresent(upload -> {
             throw ErrorCode.CONFLICT.because(
                     "The upload " + Ids.text(upload.id())
                             + " is open, and may hold rows that the purge would erase. Wait for it or abort it, then purge again.");
@@ -101,7 +108,13 @@ public final class PurgeOperations {
     private void cut(Table before, Base.Content content, List<Base.Past> orders, Purged runs, long spared) {
         Snapshot was = draft.table().snapshot();
         Base old = draft.table().base();
-        Base base = new Base(old.version(), old.replacedAt(), content, orders, was.version());
+        Base base = new Base(
+                old.version(),
+                old.replacedAt(),
+                content,
+                orders,
+                was.version(),
+                old.lineage().purged(was.version()));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         draft.set(new Table(snapshot, base));
         Versioned<Erasure> earlier =

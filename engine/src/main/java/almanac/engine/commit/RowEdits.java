@@ -241,7 +241,7 @@ final class RowEdits {
         Entry current = before == null || !builds ? Entry.clear(0, cellCount) : before.entry(cellCount, file);
         checkCondition(edit, edit.readsRow() ? current.over(file) : null);
         Entry entry = switch (edit.op()) {
-            case DELETE -> current.deleted(version, table.base().version());
+            case DELETE -> current.deleted(version, table.remembersEditsAfter());
             case CLEAR -> Entry.clear(version, cellCount);
             case PUT -> Entry.put(version, wholeRow(cells));
             case PATCH -> patch(current, file, cells);

@@ -13,6 +13,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.storage.Damage;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.Address;
@@ -20,6 +21,7 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
@@ -27,11 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Enters in a draft the operations that go alone: all but row edits and {@link Settlements}. */
 final class TableOperations {
     private final Node node;
+    private final History history;
     private final Draft draft;
     private final Table table;
     private final DraftPlacement placement;
@@ -39,6 +43,7 @@ final class TableOperations {
 
     TableOperations(Node node, History history, Draft draft) {
         this.node = node;
+        this.history = history;
         this.draft = draft;
         this.table = draft.table();
         this.placement = new DraftPlacement(node, draft);
@@ -123,7 +128,7 @@ final class TableOperations {
 
     private Outcome compact(Operation.Compact compact) {
         Snapshot merged = table.snapshot().compact(compact.inputs(), compact.output(), compact.purgedThrough());
-        Base base = table.base().compact(compact.inputs(), compact.output());
+        Base base = table.base().compact(compact.inputs(), compact.output(), compact.purgedThrough());
         if (!base.equals(table.base())) {
             merged = merged.move(base.encode(), UnaryOperator.identity(), UnaryOperator.identity());
         }
@@ -154,9 +159,11 @@ final class TableOperations {
         }
         List<FileRef> all = table.snapshot().files();
         all.addAll(table.base().files());
+        Predicate<FileRef> isOld =
+                file -> file.address() instanceof Address.Packed packed && packed.claim() < claimsBefore;
         Map<FileRef, CompletableFuture<byte[]>> reads = new HashMap<>();
         for (FileRef file : all) {
-            if (file.address() instanceof Address.Packed packed && packed.claim() < claimsBefore) {
+            if (isOld.test(file)) {
                 reads.put(file, node.files().readOnce(file, ObjectStore.Lane.PROMPT));
             }
         }
@@ -165,11 +172,32 @@ final class TableOperations {
             return read == null ? file : file.at(new Address.Inline(node.await(read)));
         };
         Base base = table.base().move(lift, lift);
+        base = base.with(base.lineage()
+                .keeping(history.kept(table).stream()
+                        .map(kept -> lifted(kept, isOld))
+                        .toList()));
         FileRef baseFile = table.snapshot().base();
         if (reads.containsKey(baseFile) || !base.equals(table.base())) {
             baseFile = base.encode();
         }
         draft.set(new Table(table.snapshot().move(baseFile, lift, lift), base));
         return new Outcome.Done();
+    }
+
+    /** With its old files inline. One that has lost some stays where it is, and must not keep the table from moving. */
+    private Kept lifted(Kept kept, Predicate<FileRef> isOld) {
+        UnaryOperator<FileRef> inline =
+                file -> file.at(new Address.Inline(node.await(node.files().readOnce(file, ObjectStore.Lane.PROMPT))));
+        try {
+            Table version = node.snapshots().withBase(node.snapshots().snapshot(kept.snapshot()));
+            return isOld.test(kept.snapshot()) || version.files().stream().anyMatch(isOld)
+                    ? Kept.of(version, kept.endRevision()).move(file -> isOld.test(file) ? inline.apply(file) : file)
+                    : kept;
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            return kept;
+        }
     }
 }

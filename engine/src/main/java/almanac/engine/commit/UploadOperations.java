@@ -8,35 +8,45 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Request;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.CatchUp;
+import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.TooWideException;
-import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Enters in a draft the opening or the end of an upload: the committer's side of {@code UploadWorkflow}. */
 final class UploadOperations {
     /** Edits wait during the last round, so the builder does another if that would read more than this many slices. */
     private static final int LAST_ROUND_SLICES = 2;
+
+    /** Or if it would read more than this of the trail: the keys of a few thousand merged rows. */
+    private static final int LAST_TRAIL_BYTES = 64 << 10;
 
     /** A builder that hasn't caught up with the edits in so many rounds never will, unless they wait. */
     private static final int MAX_ROUNDS = 10;
@@ -62,7 +72,7 @@ final class UploadOperations {
         Request request = asked.request();
         if (asked.resumable()) {
             return draft.onceAlone(request, () -> {
-                Upload upload = asked.from(table.version(), placement.settings(), node.settings());
+                Upload upload = opened(asked, table.version());
                 upload.checks().checkOpening(table, history);
                 return record(upload);
             });
@@ -83,7 +93,7 @@ final class UploadOperations {
         long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
-        Upload upload = asked.from(base, placement.settings(), node.settings());
+        Upload upload = opened(asked, base);
         Outcome.Ended ended = file == null ? null : commitAtOnce(upload, file);
         if (ended != null) {
             return remember(upload, ended);
@@ -98,16 +108,11 @@ final class UploadOperations {
 
     Outcome commit(Operation.CommitUpload commit) {
         Rebased soFar = commit.rebased();
-        if (table.base().replacedAt() <= commit.upload().base()
-                && soFar.rounds() < MAX_ROUNDS
-                && Run.bytes(soFar.unseen(table))
-                        > (long) LAST_ROUND_SLICES * node.sizes().sliceBytes()) {
-            return new Outcome.Behind();
-        }
+
         try {
             return end(commit.upload(), commit.guards(), () -> rebaseAndReplace(commit));
         } catch (TooWideException _) {
-            if (soFar.rounds() < MAX_ROUNDS) {
+            if (soFar.rounds() < MAX_ROUNDS || table.base().replacedAt() > soFar.through()) {
                 return new Outcome.Behind();
             }
             throw Budget.tooMany("The table's rows are edited faster than the upload can rebase them: its last round"
@@ -125,17 +130,22 @@ final class UploadOperations {
 
     /** Null if the builder has more to do: to build the file again, to rebase many edits, or to refuse the upload. */
     private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
-        Rebased rebased;
+        Prepared work;
         try {
             upload.checks().checkOpening(table, history);
             if (!file.suits(upload, table)
+                    || table.base().replacedAt() > upload.base()
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
             }
-            rebased = rebase(
-                    upload,
-                    file.built(),
-                    Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false));
+            Replacement built = comparedWithLastFile(upload, file.built());
+            if (built == null) {
+                return null;
+            }
+            check(upload, built);
+            upload.checks().checkGuards(table, built);
+            work = catchUp(new Prepared(
+                    table, built, Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false)));
         } catch (TooWideException _) {
             return null;
         } catch (AlmanacException e) {
@@ -144,7 +154,12 @@ final class UploadOperations {
             }
             return null;
         }
-        return replaceBase(upload, file.built(), rebased, file.digest());
+        return replaceBase(upload, work, file.digest());
+    }
+
+    private Upload opened(Upload asked, long version) {
+        Upload upload = asked.from(version, placement.settings(), node.settings());
+        return upload.startingFrom(Origin.find(upload, table, history));
     }
 
     private Outcome.Opened record(Upload upload) {
@@ -154,7 +169,7 @@ final class UploadOperations {
     }
 
     /** One swap checks the upload's record, deletes it, saves the upload's end and moves the pointer. */
-    private Outcome end(Upload upload, List<PointerStore.Condition> guards, Supplier<Outcome.Ended> decide) {
+    private Outcome end(Upload upload, List<PointerStore.Condition> guards, Supplier<Outcome> decide) {
         Key ownKey = Remembered.keyOfUpload(draft.hash(), upload.id());
         Key key = draft.keyOf(upload.request());
         draft.readOutcomes(List.of(ownKey, key));
@@ -167,11 +182,16 @@ final class UploadOperations {
         if (!draft.guard(guards)) {
             return new Outcome.Fenced();
         }
-        Outcome outcome = replay != null ? replay : remember(upload, decide.get());
+        Outcome outcome = replay != null ? replay : decide.get();
+        if (outcome instanceof Outcome.Behind) {
+            return outcome;
+        }
         draft.transaction().delete(guards.getFirst());
         if (replay != null) {
             // A twin of this upload under the same key got there first.
             draft.remember(ownKey, new Remembered(upload.aborted()));
+        } else {
+            remember(upload, (Outcome.Ended) outcome);
         }
         return outcome;
     }
@@ -184,19 +204,57 @@ final class UploadOperations {
         return ended;
     }
 
-    private Outcome.Ended rebaseAndReplace(Operation.CommitUpload commit) {
+    private Outcome rebaseAndReplace(Operation.CommitUpload commit) {
         Upload upload = commit.upload();
-        Replacement replacement = commit.replacement();
-        Rebased rebased;
+        Prepared work;
         try {
-            rebased = rebase(upload, replacement, commit.rebased());
+            check(upload, commit.replacement());
+            Prepared sent = asSent(commit);
+            if (sent == null || isFarBehind(sent)) {
+                return new Outcome.Behind();
+            }
+            work = catchUp(wouldCrossReplace(sent.replacement()) ? sent.asDifference() : sent);
+            upload.checks().checkGuards(table, work.replacement());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
             }
             return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
         }
-        return replaceBase(upload, replacement, rebased, commit.digest());
+        return replaceBase(upload, work, commit.digest());
+    }
+
+    /** Null if the base that it met has left the history. */
+    private @Nullable Prepared asSent(Operation.CommitUpload commit) {
+        Snapshot met = table.snapshot()
+                .numbered(commit.rebased().through())
+                .move(commit.metBase(), UnaryOperator.identity(), UnaryOperator.identity());
+        try {
+            Table then = met.base().equals(table.snapshot().base())
+                    ? new Table(met, table.base())
+                    : node.snapshots().withBase(met);
+            return new Prepared(then, commit.replacement(), commit.rebased());
+        } catch (MissingObjectException _) {
+            return null;
+        }
+    }
+
+    private boolean isFarBehind(Prepared work) {
+        boolean isLong = work.editBytesBehind(table)
+                        > (long) LAST_ROUND_SLICES * node.sizes().sliceBytes()
+                || work.trailBytesBehind(table) > LAST_TRAIL_BYTES;
+        return work.isOutdatedBy(table) || (isLong && work.rebased().rounds() < MAX_ROUNDS);
+    }
+
+    /** Whether it is a merge that writes the row files anew. Like a fold, that gives way to a replace that may hold their rows' numbers. */
+    private boolean wouldCrossReplace(Replacement replacement) {
+        if (replacement.merged() == null
+                || replacement.changes() != null
+                || table.base().file().rowSet().isEmpty()) {
+            return false;
+        }
+        node.catalog().awaitRevision(draft.generation());
+        return Fold.isRaced(node.catalog(), draft.name());
     }
 
     /** A file that changes nothing makes no version. */
@@ -222,13 +280,17 @@ final class UploadOperations {
         return commit.export().end(upload, draft.table(), commit.digest());
     }
 
-    private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
+    private void check(Upload upload, Replacement replacement) {
         upload.tokens().forEach(draft::authorize);
         upload.checks().check(table, replacement);
-        if (!soFar.unseen(table).isEmpty()) {
-            draft.awaitRoom(Math.min(roundBytes(soFar), Rebaser.mostWrittenBytes(table, replacement)));
+    }
+
+    private Prepared catchUp(Prepared work) {
+        long mostBytes = roundBytes(work.rebased());
+        if (work.editBytesBehind(table) + work.trailBytesBehind(table) > 0) {
+            draft.awaitRoom(Math.min(mostBytes, Rebaser.mostWrittenBytes(table, work.replacement())));
         }
-        return new Rebaser(node, draft.name(), replacement, roundBytes(soFar)).advance(table, soFar);
+        return CatchUp.ofCommitter(node, draft.name(), mostBytes).to(table, work);
     }
 
     private long roundBytes(Rebased soFar) {
@@ -236,41 +298,53 @@ final class UploadOperations {
                 Limits.LIGHT_BYTES, node.sizes().runFileBytes() / (soFar.rounds() < MAX_ROUNDS ? ROUND_SHARE : 1));
     }
 
-    private Outcome.Ended replaceBase(Upload upload, Replacement built, Rebased rebased, @Nullable String digest) {
+    private Outcome.Ended replaceBase(Upload upload, Prepared work, @Nullable String digest) {
         boolean restores = upload.plan() instanceof UploadPlan.Restore;
-        Replacement replacement = !restores && repeatsPreviousFile(built) ? built.unchanged() : built;
+        Replacement replacement = work.replacement();
+        Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
         draft.replace(
                 restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
                 upload.id(),
                 replacement.knownChanges(),
-                draft.nextBase(
-                        restores ? content : content.uploadedAt(node.scheduler().wallMillis())),
+                new Succession(node, history, draft, upload, work)
+                        .baseWith(
+                                restores
+                                        ? content
+                                        : content.uploadedAt(node.scheduler().wallMillis())),
                 rebased.editsOver(table, replacement));
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
             placement.bringBack(dropped);
         } else {
             placement.giveHolders();
         }
-        UploadResult result = UploadResult.of(upload, draft.table().version(), table, replacement, rebased, null);
+        UploadResult result = UploadResult.of(upload, draft.table().version(), work, null);
         return result.end(Upload.State.COMMITTED, rebased, digest);
     }
 
-    /** Whether a file that came for the pack is, byte for byte, the one that the store and the copies have already. */
-    private boolean repeatsPreviousFile(Replacement replacement) {
-        List<FileRef> previous = table.base().file().files();
-        List<FileRef> files = replacement.file().files();
-        if (replacement.changes() != null
-                || previous.size() != 1
-                || files.size() != 1
-                || !(files.getFirst().address() instanceof Address.Inline(byte[] bytes))
-                || !files.getFirst().at(previous.getFirst().address()).equals(previous.getFirst())
-                || !replacement.schema().equals(table.schema())) {
-            return false;
+    /**
+     * A file that came for the pack, as no difference if it is byte for byte the one that the store and the copies have already.
+     * Null if only its builder can tell whether it is a repeat. One that overwrites may also have to mend a lost trail.
+     */
+    private @Nullable Replacement comparedWithLastFile(Upload upload, Replacement built) {
+        FileLayer last = table.base().file();
+        if (built.file().rows() != last.rows()
+                || !built.renames().isEmpty()
+                || !built.schema().equals(table.base().schema())) {
+            return built;
         }
-        return node.await(node.files()
-                .readOnce(previous.getFirst(), ObjectStore.Lane.PROMPT)
-                .handle((stored, _) -> Arrays.equals(stored, bytes)));
+        if (last.files().size() != 1
+                || last.keyed().isEmpty()
+                || (upload.overwrite() && !table.lineage().trail().runs().isEmpty())) {
+            return null;
+        }
+        FileRef previous = last.files().getFirst();
+        FileRef file = built.file().files().getFirst();
+        boolean isSame = file.at(previous.address()).equals(previous)
+                && node.await(node.files()
+                        .readOnce(previous, ObjectStore.Lane.PROMPT)
+                        .handle((stored, _) -> Arrays.equals(stored, file.inlineBytes())));
+        return isSame ? built.unchanged() : built;
     }
 }

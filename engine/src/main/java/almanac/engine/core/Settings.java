@@ -7,7 +7,8 @@ import java.util.Map;
  * What an operator may set for a cluster.
  *
  * @param seed seeds the hash of new tables' keys; the same on all nodes, and unknown to tenants
- * @param pastUploads how many uploads before the current one the history keeps
+ * @param undoMillis how long the version before a replace is kept
+ * @param pastUploads how many such versions are kept, and how many tenures before the current one the history keeps
  * @param cacheBytes for small files and filters, on each node
  * @param tenantLimits the defaults for all tenants; one that is left out has its standard value
  * @param defaultCopies how many copies a new table gets
@@ -16,6 +17,7 @@ import java.util.Map;
 public record Settings(
         long seed,
         long historyMillis,
+        long undoMillis,
         long idempotencyMillis,
         long uploadIdleMillis,
         int pastUploads,

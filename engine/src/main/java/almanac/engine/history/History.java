@@ -13,10 +13,11 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.task.Tasks;
 import almanac.format.keyed.FileRef;
-import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -145,21 +146,42 @@ public final class History {
                 node, name, () -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
     }
 
-    /** The bases that a table has had after a version, newest first. Null if the history no longer has them all. */
-    public @Nullable List<Base> basesAfter(Table current, long version) {
-        List<Base> bases = new ArrayList<>();
-        for (Table table = current; table.base().version() > version; ) {
-            bases.add(table.base());
-            if (table.base().version() == version + 1) {
-                break;
-            }
-            Snapshot earlier = find(table.snapshot(), table.base().version() - 1);
+    /**
+     * The table as it is, and at the end of each earlier {@link Tenure} that lasted beyond a version, newest first. Null if the
+     * history no longer has them all.
+     */
+    public @Nullable List<Table> tenuresAfter(Table current, long version) {
+        List<Table> ends = new ArrayList<>(List.of(current));
+        while (ends.getLast().lineage().tenure().version() > version + 1) {
+            Table earlier =
+                    recorded(ends.getLast(), ends.getLast().lineage().tenure().version() - 1);
             if (earlier == null) {
                 return null;
             }
-            table = node.snapshots().withBase(earlier);
+            ends.add(earlier);
         }
-        return bases;
+        return ends;
+    }
+
+    /** An earlier version, if its commit is still in the history, whether or not its rows are. */
+    public @Nullable Table recorded(Table current, long version) {
+        Snapshot earlier = find(current.snapshot(), version);
+        return earlier == null ? null : node.snapshots().withBase(earlier);
+    }
+
+    /** The versions that can be read whatever the history has, newest first. */
+    public List<Kept> kept(Table current) {
+        return current.lineage().keptSince(undoExpiredBefore());
+    }
+
+    /** Whether the upload that began the table's tenure can be undone whatever the history has. */
+    public boolean keepsUndo(Table current) {
+        Tenure tenure = current.lineage().tenure();
+        return tenure.upload() != 0
+                && tenure.version() >= current.snapshot().purgedThrough()
+                && (tenure.created()
+                        ? tenure.revision() >= undoExpiredBefore()
+                        : keptAt(current, tenure.version() - 1) != null);
     }
 
     /** Pins a version of a table that existed then. Whoever commits its edits again copies them. */
@@ -175,10 +197,14 @@ public final class History {
                 if (!table.exists()) {
                     throw name.notFound();
                 }
-                Table secured = rebuilder.secure(
-                        table,
-                        node.table(name),
-                        new ObjectWriter(node, claim.id(), 0).labelled(new Label(name, claim.id())));
+                Table current = node.table(name);
+                // The table has named a kept version's runs all along, and the runs that they went into may be gone.
+                Table secured = keptAt(current, version) != null
+                        ? table
+                        : rebuilder.secure(
+                                table,
+                                current,
+                                new ObjectWriter(node, claim.id(), 0).labelled(new Label(name, claim.id())));
                 return new Pinned(secured, claim, () -> rebuilder.discard(secured, claim.id()));
             });
         } catch (RuntimeException e) {
@@ -270,11 +296,27 @@ public final class History {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go from 1 to " + pointer.version() + ".");
         }
         Table current = node.snapshots().at(pointer);
+        FileRef kept = keptAt(current, version);
+        if (kept != null) {
+            return kept;
+        }
         FileRef stored = version == pointer.version() ? pointer.snapshot() : walk(current.snapshot(), version);
         if (stored == null || version < current.base().oldestVersion()) {
             throw expired();
         }
         return stored;
+    }
+
+    private @Nullable FileRef keptAt(Table current, long version) {
+        return kept(current).stream()
+                .filter(each -> each.version() == version)
+                .map(Kept::snapshot)
+                .findAny()
+                .orElse(null);
+    }
+
+    private long undoExpiredBefore() {
+        return Horizon.of(node.catalog()).undo().expiredBefore();
     }
 
     /** Follows the longest link that doesn't overshoot, again and again. */

@@ -20,10 +20,10 @@ import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Purged;
-import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.task.Permits;
+import almanac.engine.upload.MergePause;
 import almanac.engine.upload.UploadLog;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
@@ -68,19 +68,29 @@ public final class Purges {
     }
 
     public Outcome.Erased purge(TableName name, Caller caller) {
-        Request request = Request.of(caller, new Purge("purge"));
+        try (MergePause pause = new MergePause(node, name)) {
+            return purge(name, Request.of(caller, new Purge("purge")), pause);
+        }
+    }
+
+    private Outcome.Erased purge(TableName name, Request request, MergePause pause) {
         KeyedWrites keyed = new KeyedWrites(node, log.writes()::send);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Outcome outcome = keyed.earlier(name, request);
             if (outcome == null
                     && (node.table(name).version() == 0
-                            || Upload.of(node.catalog(), name).findAny().isPresent())) {
+                            || PurgeOperations.holdingUp(node.catalog(), name).isPresent())) {
                 outcome = keyed.once(name, request, _ -> {
                     PurgeOperations.requireNoUpload(node.catalog(), name);
                     throw node.table(name).version() == 0 ? name.notFound() : busy();
                 });
             } else if (outcome == null) {
-                outcome = log.inSlot(name, () -> turnsFor(name).with(() -> attempt(name, request)));
+                outcome = log.inSlot(
+                        name,
+                        () -> turnsFor(name).with(() -> {
+                            pause.begin();
+                            return attempt(name, request);
+                        }));
             }
             switch (outcome) {
                 case Outcome.Erased erased -> {
@@ -210,7 +220,7 @@ public final class Purges {
             if (stored != null && past.version() == table.base().version() && past.endRevision() >= since) {
                 try {
                     FileRef base = inOrderOf(stored, table, deleted, objects);
-                    orders.add(new Base.Past(past.version(), List.of(), past.endRevision(), base));
+                    orders.add(new Base.Past(past.tenure(), past.version(), List.of(), past.endRevision(), base));
                 } catch (RuntimeException e) {
                     if (!Damage.isLoss(e)) {
                         throw e;

@@ -100,7 +100,9 @@ public record ChangedExport(
                 changes(),
                 isDry ? preview : null,
                 RuleOptions.Mode.EDITS,
-                skipped);
+                skipped,
+                0,
+                null);
         Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
         return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
     }

@@ -20,9 +20,9 @@ public record DifferenceRoom(long shareBytes, long usedBytes) {
         return usedBytes > shareBytes;
     }
 
-    /** A larger merge would ship its rows once more just before the fold does. */
+    /** A larger merge would ship its rows once more just before the fold does, unless an open replace holds that off. */
     public long mergeBytes() {
-        return shareBytes / 3;
+        return usedBytes > 2 * shareBytes ? Long.MAX_VALUE : shareBytes / 3;
     }
 
     /** Uploads may keep a fold from ever ending. Then the one that would pass twice the share is stored whole. */

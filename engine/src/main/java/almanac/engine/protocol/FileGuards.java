@@ -1,7 +1,6 @@
 package almanac.engine.protocol;
 
 import almanac.engine.core.ErrorCode;
-import almanac.format.snapshot.FileLayer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back a file whose number of rows suggests that it isn't the one that was meant. */
@@ -21,10 +20,10 @@ final class FileGuards {
     }
 
     /** Rows that a purge has erased count on both sides, as if they were still there. */
-    static void checkShrink(long previousRows, boolean endedWithLineBreak, FileLayer file, boolean isMerged) {
-        long rows = file.rowsAsSent();
+    static void checkShrink(
+            long previousRows, boolean endedWithLineBreak, long rows, boolean endsWithLineBreak, boolean isMerged) {
         boolean halves = 2 * rows < previousRows;
-        boolean looksCut = rows < previousRows && endedWithLineBreak && !file.endsWithLineBreak();
+        boolean looksCut = rows < previousRows && endedWithLineBreak && !endsWithLineBreak;
         if (previousRows >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
             throw ErrorCode.TOO_FEW_ROWS
                     .because((isMerged ? "The merged file would have " : "The file has ") + rows

@@ -6,6 +6,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
@@ -63,15 +64,17 @@ public sealed interface Operation {
     record OpenUpload(Upload upload, @Nullable SmallFile file) implements Operation {}
 
     /**
-     * Rebases the last few edits and swaps the base.
+     * Rebases the last few edits and merges, and swaps the base.
      *
      * @param guards the upload's record first, then any pin
+     * @param metBase holds the table's base as the builder's last round met it
      * @param digest of the file, if it came in one request
      */
     @JsonTypeName("commit-upload")
     record CommitUpload(
             Upload upload,
             List<PointerStore.Condition> guards,
+            FileRef metBase,
             Replacement replacement,
             Rebased rebased,
             @Nullable String digest)
@@ -92,7 +95,7 @@ public sealed interface Operation {
     /**
      * Substitutes a merged run for its inputs, if they are all still there.
      *
-     * @param purgedThrough the newest of the cleared entries that it lacks, or 0
+     * @param purgedThrough the version up to which it may lack cleared entries or traces, or 0
      */
     @JsonTypeName("compact")
     record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)

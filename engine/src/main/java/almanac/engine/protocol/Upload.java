@@ -15,6 +15,7 @@ import almanac.engine.core.Request;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.format.rule.Terms;
+import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overwrite whether the file ends all edits at or before the base
  * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
+ * @param origin null also in a record of 0.2.0
  */
 public record Upload(
         long id,
@@ -36,6 +38,7 @@ public record Upload(
         boolean overwrite,
         EditPolicy policy,
         long base,
+        @Nullable Origin origin,
         Progress progress) {
     public static final Family<Upload> FAMILY =
             Family.of("upload/", Upload.class).decodedForEachRead();
@@ -49,7 +52,8 @@ public record Upload(
         /** Lives and dies with its request; a retry is a new upload with the same base. */
         ONE_REQUEST,
         IN_PARTS,
-        RESTORE
+        RESTORE,
+        UNDO
     }
 
     public enum State {
@@ -192,13 +196,38 @@ public record Upload(
         long chosen = Objects.requireNonNullElse(options.base(), version);
         EditPolicy inForce =
                 options.ruleOptions().policy().or(settings.policy()).or(cluster.policy());
-        return new Upload(id, table, kind, request, options, options.overwrites(settings), inForce, chosen, progress);
+        return new Upload(
+                id, table, kind, request, options, options.overwrites(settings), inForce, chosen, origin, progress);
+    }
+
+    public Upload startingFrom(@Nullable Origin found) {
+        return new Upload(id, table, kind, request, options, overwrite, policy, base, found, progress);
+    }
+
+    /** Whether a purge may be committed while it is open. */
+    public boolean outlastsPurges() {
+        return plan() instanceof UploadPlan.Merge merge && merge.commits() && !options.refuses();
+    }
+
+    public boolean hasOutlastedPurge(Table current) {
+        return outlastsPurges() && current.lineage().purges() > (origin == null ? 0 : origin.purges());
+    }
+
+    /** As if it had been opened at the table's last purge, unless it would then end the edits that came in between. */
+    public Upload after(Table current) {
+        boolean moves = hasOutlastedPurge(current)
+                && earlier() == Terms.Earlier.STAND
+                && policy.effectiveOnClash() != Terms.OnClash.FILE;
+        long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
+        return new Upload(id, table, kind, request, options, overwrite, policy, later, origin, progress);
     }
 
     /** What becomes of the edits at or before its base. */
     public Terms.Earlier earlier() {
         Terms.Earlier unlessOverwritten = options.base() != null ? Terms.Earlier.STAY_IF_REPEATED : Terms.Earlier.STAND;
-        return kind == Kind.RESTORE ? Terms.Earlier.GIVE_WAY : overwrite ? Terms.Earlier.END : unlessOverwritten;
+        return plan() instanceof UploadPlan.Restore
+                ? Terms.Earlier.GIVE_WAY
+                : overwrite ? Terms.Earlier.END : unlessOverwritten;
     }
 
     /**
@@ -216,7 +245,7 @@ public record Upload(
     }
 
     public Upload at(Progress next) {
-        return new Upload(id, table, kind, request, options, overwrite, policy, base, next);
+        return new Upload(id, table, kind, request, options, overwrite, policy, base, origin, next);
     }
 
     public Outcome.Ended aborted() {

@@ -1,17 +1,22 @@
 package almanac.engine.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Table;
 
 /** The refusals that follow from an upload's base, its guards and what was committed since. Builders run them early, and the committer last. */
 public final class UploadChecks {
+    private final Upload upload;
     private final UploadPlan plan;
     private final UploadOptions options;
     private final long base;
@@ -20,6 +25,7 @@ public final class UploadChecks {
     private final UploadColumns columns;
 
     UploadChecks(Upload upload) {
+        this.upload = upload;
         this.plan = upload.plan();
         this.options = upload.options();
         this.base = upload.base();
@@ -34,7 +40,8 @@ public final class UploadChecks {
             throw ErrorCode.INVALID_BASE.because("The base " + base + " is above the table's version, "
                     + current.version() + ". Give the version that the file was made from.");
         }
-        if (options.base() != null && Math.max(1, base) < history.oldestVersion(current)) {
+        boolean isKept = isUndo() && base == current.lineage().tenure().version() && history.keepsUndo(current);
+        if (options.base() != null && !isKept && Math.max(1, base) < history.oldestVersion(current)) {
             throw expired();
         }
         check(current);
@@ -45,28 +52,62 @@ public final class UploadChecks {
 
     /** Throws the refusal, if there is one, that follows from what was committed after the base. */
     public void check(Table current) {
-        switch (plan) {
-            case UploadPlan.Replace _, UploadPlan.Merge _, UploadPlan.Restore _ -> requireSameFile(current);
-            case UploadPlan.AsEdits _ -> requireTable(current);
+        if (plan instanceof UploadPlan.AsEdits) {
+            requireTable(current);
         }
+        requireNoRival(current);
         if (options.refuses() && current.version() > base) {
             throw conflict(
                     current,
-                    "The table was edited after the base " + base
-                            + ". Start again from the current version, or keep those edits with on_conflict=rebase.");
+                    "The table was changed after the base " + base
+                            + ". Start again from the current version, or keep those changes with on_conflict=rebase.");
         }
-        if (base < current.snapshot().purgedThrough()) {
+        if (base < current.snapshot().purgedThrough() && !upload.outlastsPurges()) {
+            throw expired();
+        }
+        if (takesLaterMerges(current)
+                && (upload.origin() == null || base < current.lineage().trail().forgottenThrough())) {
             throw expired();
         }
     }
 
-    private void requireSameFile(Table current) {
-        if (current.base().replacedAt() > base) {
+    /** How many are put into its file. */
+    long laterMerges(Table current) {
+        return current.lineage().trail().merges() - originIn(current).merges();
+    }
+
+    /** The file that its own is set against. For a merge that is the one which it is put into. */
+    Origin originIn(Table current) {
+        return takesLaterMerges(current) ? requireNonNull(upload.origin()) : Origin.of(current.base(), 0);
+    }
+
+    /** The last commit of the kinds that it can't be committed after, if they follow its base. */
+    long rivalAt(Table current) {
+        Lineage lineage = current.lineage();
+        return switch (plan) {
+            case UploadPlan.Replace _ -> lineage.wholeAt();
+            case UploadPlan.Merge _ -> lineage.restoredAt();
+            case UploadPlan.Restore restore ->
+                restore.isUndo() ? lineage.tenure().version() : current.base().replacedAt();
+            case UploadPlan.AsEdits _ -> 0;
+        };
+    }
+
+    private boolean isUndo() {
+        return plan instanceof UploadPlan.Restore restore && restore.isUndo();
+    }
+
+    private boolean takesLaterMerges(Table current) {
+        return (plan instanceof UploadPlan.Replace || isUndo())
+                && current.base().replacedAt() > base;
+    }
+
+    private void requireNoRival(Table current) {
+        if (rivalAt(current) > base) {
             throw conflict(
                     current,
-                    "The table was replaced, restored or dropped at version "
-                            + current.base().replacedAt() + ", after the base " + base
-                            + ". Start again from the current version.");
+                    "The table was replaced, restored or dropped at version " + rivalAt(current) + ", after the base "
+                            + base + ". Start again from the current version.");
         }
     }
 
@@ -76,14 +117,10 @@ public final class UploadChecks {
         }
     }
 
-    /** As {@link #check(Table)}, and for what is to replace the table's file. */
+    /** As {@link #check(Table)}, and for the columns of what is to replace the table's file. */
     public void check(Table current, Replacement replacement) {
         check(current);
         columns.check(current, replacement.renames(), replacement.schema());
-        Merged merged = replacement.merged();
-        if (merged != null && current.exists() && !current.schema().equals(replacement.schema())) {
-            throw conflict(current, "The table was made while the file arrived. Send the file again.");
-        }
         if ((plan instanceof UploadPlan.Replace || plan instanceof UploadPlan.Merge)
                 && plan.commits()
                 && current.exists()
@@ -93,13 +130,37 @@ public final class UploadChecks {
             // Its rows were read into the file's own columns. The next try reads them into the table's.
             throw ErrorCode.UNAVAILABLE.because("The table was made while the file arrived. Try again.");
         }
+    }
+
+    /** Throws the refusal of a guard, for a replacement that is up to date with that table. */
+    public void checkGuards(Table current, Replacement replacement) {
+        Merged merged = replacement.merged();
+        FileLayer file = replacement.file();
         FileGuards.checkExpected(
-                options.ruleOptions().expectRows(),
-                merged != null ? merged.keys() : replacement.file().rows());
+                options.ruleOptions().expectRows(), merged != null ? merged.keys() : replacement.rowsSent());
         if (guardsShrink()) {
-            FileLayer previous = current.base().file();
+            Origin previous = originIn(current);
             FileGuards.checkShrink(
-                    previous.rowsAsSent(), previous.endsWithLineBreak(), replacement.file(), merged != null);
+                    previous.rowsAsSent(),
+                    previous.endsWithLineBreak(),
+                    replacement.rowsSent() + file.erasedRows(),
+                    file.endsWithLineBreak(),
+                    merged != null);
+        }
+    }
+
+    /** Throws if later merges must be put into a file with other columns than theirs, which are the table's. */
+    void requireFitOfMerges(Table current) {
+        Origin origin = upload.origin();
+        if (origin != null && takesLaterMerges(current) && laterMerges(current) > 0) {
+            throw conflict(
+                    current,
+                    "Merges after version " + base + " have the columns "
+                            + Problem.quote(current.schema().columns())
+                            + (isUndo()
+                                    ? ", and don't fit the file that would come back. To give them up, restore version "
+                                            + (base - 1) + "."
+                                    : ", and don't fit this file. Pause them while the columns change, and send the file again."));
         }
     }
 
@@ -107,7 +168,7 @@ public final class UploadChecks {
     void checkRows(long exportedRows, FileLayer file) {
         FileGuards.checkExpected(options.ruleOptions().expectRows(), file.rows());
         if (guardsShrink()) {
-            FileGuards.checkShrink(exportedRows, true, file, false);
+            FileGuards.checkShrink(exportedRows, true, file.rowsAsSent(), file.endsWithLineBreak(), false);
         }
     }
 

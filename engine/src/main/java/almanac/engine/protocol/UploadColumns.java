@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Fits an upload's header to its table's columns and key, or refuses it. */
 public final class UploadColumns {
+    private final Upload upload;
     private final UploadPlan plan;
     private final UploadOptions options;
     private final long base;
 
     UploadColumns(Upload upload) {
+        this.upload = upload;
         this.plan = upload.plan();
         this.options = upload.options();
         this.base = upload.base();
@@ -105,6 +107,7 @@ public final class UploadColumns {
         if (!mayChangeColumns() && !(plan instanceof UploadPlan.AsEdits)) {
             throw mismatch(schema, uploaded.columns());
         }
+        upload.checks().requireFitOfMerges(current);
     }
 
     private boolean mayChangeColumns() {

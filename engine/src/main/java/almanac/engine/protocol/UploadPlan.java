@@ -19,8 +19,8 @@ public sealed interface UploadPlan {
     /** What differs from the version that it was exported from is committed as edits. */
     record AsEdits(boolean commits) implements UploadPlan {}
 
-    /** An earlier version's rows, columns and edits come back. An undo is one too. */
-    record Restore() implements UploadPlan {
+    /** An earlier version's rows, columns and edits come back. An undo also keeps the merges that came later. */
+    record Restore(boolean isUndo) implements UploadPlan {
         @Override
         public boolean commits() {
             return true;
@@ -28,8 +28,8 @@ public sealed interface UploadPlan {
     }
 
     static UploadPlan of(Upload.Kind kind, UploadOptions options) {
-        if (kind == Upload.Kind.RESTORE) {
-            return new Restore();
+        if (kind == Upload.Kind.RESTORE || kind == Upload.Kind.UNDO) {
+            return new Restore(kind == Upload.Kind.UNDO);
         }
         boolean commits = !options.dryRun();
         RuleOptions.Mode mode = options.ruleOptions().mode();

@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.port.SkippedLines;
+import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
  * @param mode null for a replace or a restore
  * @param skipped null for a restore, and where an earlier release read the file or a part of it
+ * @param rebasedMerges how many later ones were put into its file
+ * @param first null unless it is a repeat. Then the upload that brought its file, or 0 if that is not known
  */
 public record UploadResult(
         long upload,
@@ -33,34 +36,51 @@ public record UploadResult(
         @Nullable FileChanges changes,
         @Nullable Preview preview,
         RuleOptions.@Nullable Mode mode,
-        @Nullable SkippedLines skipped) {
-    public static UploadResult of(
-            Upload upload,
-            long version,
-            Table before,
-            Replacement replacement,
-            Rebased rebased,
-            @Nullable Preview preview) {
+        @Nullable SkippedLines skipped,
+        long rebasedMerges,
+        @Nullable Long first) {
+
+    public static UploadResult of(Upload upload, long version, Prepared work, @Nullable Preview preview) {
+        Table before = work.table();
+        Replacement replacement = work.replacement();
+        boolean replaces = upload.plan() instanceof UploadPlan.Replace;
         return new UploadResult(
                 upload.id(),
                 version,
-                upload.base(),
+                work.rebased().terms().base(),
                 !before.exists(),
-                replacement.file().rows(),
-                before.base().file().rows(),
+                replaces ? replacement.rowsSent() : replacement.file().rows(),
+                replaces
+                        ? upload.checks().originIn(before).rows()
+                        : before.base().file().rows(),
                 replacement.schema(),
-                rebased.counts(),
+                work.rebased().counts(),
                 replacement.knownChanges(),
                 preview,
                 upload.options().ruleOptions().mode(),
-                replacement.skipped());
+                replacement.skipped(),
+                upload.checks().laterMerges(before),
+                work.isRepeat() && preview == null ? before.lineage().tenure().upload() : null);
     }
 
     public UploadResult withoutSamples() {
         Preview counts =
                 preview == null ? null : new Preview(preview.added(), preview.changed(), preview.removed(), List.of());
         return new UploadResult(
-                upload, version, base, created, rows, previousRows, schema, edits, changes, counts, mode, skipped);
+                upload,
+                version,
+                base,
+                created,
+                rows,
+                previousRows,
+                schema,
+                edits,
+                changes,
+                counts,
+                mode,
+                skipped,
+                rebasedMerges,
+                first);
     }
 
     public Outcome.Ended end(Upload.State state, Rebased rebased, @Nullable String digest) {

@@ -1,6 +1,7 @@
 package almanac.engine.rebase;
 
 import almanac.engine.core.TableName;
+import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
@@ -13,10 +14,12 @@ import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
+import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.List;
@@ -108,6 +111,29 @@ final class Batches {
                 slice, new SliceReader.Walked(shared, entries), seen, CompletableFuture.completedFuture(rows), meter);
     }
 
+    /** Of the entries whose keys any of {@code changes} has after a version. A merge meets only those that it names. */
+    Batch ofChanged(List<Layer> edits, List<Run> changes, long after, Slice slice, IntConsumer meter) {
+        KeyBatch changed = KeyBatch.of(Traces.keysAfter(node, reader, changes, after, slice));
+        Values found = reader.find(edits, slice, changed, meter);
+        Merged merged = replacement.merged();
+        Values named = merged == null
+                ? found
+                : reader.find(FileLayer.layersOf(List.of(merged.named())), slice, changed, meter);
+        SliceReader.Walked entries = node.compute(() -> {
+            SliceReader.Walked met = new SliceReader.Walked(new KeyBatch(0), new Values());
+            ValueAt entry = new ValueAt();
+            for (int index = 0; index < changed.count(); index++) {
+                if (found.has(index) && named.has(index)) {
+                    found.show(index, entry);
+                    met.values().set(met.keys().count(), entry);
+                    met.keys().add(changed, index);
+                }
+            }
+            return met;
+        });
+        return batch(slice, entries, List.of(), find(replacement.file().layers(), slice, entries.keys(), meter), meter);
+    }
+
     /** Hands a batch to the work on another thread, again and again with more rows, until that returns false. */
     void feed(Batch batch, Predicate<Batch> work) {
         FileRows.Source old = FileRows.Source.of(name, table);
@@ -145,16 +171,39 @@ final class Batches {
         var restored = find(Run.layers(replacement.carried()), slice, keys, meter);
         var restoredNotes = find(Run.layers(replacement.notes()), slice, keys, meter);
         var old = find(table.base().file().layers(), slice, keys, meter);
-        awaitEnd(CompletableFuture.allOf(earlier, notes, restored, restoredNotes, old, fresh));
+        var revived = find(Run.layers(replacement.overlaid().revived()), slice, keys, meter);
+        awaitEnd(CompletableFuture.allOf(earlier, revived, notes, restored, restoredNotes, old, fresh));
         Batch.Found found = new Batch.Found(
-                entries.values(),
-                node.await(earlier),
+                revive(entries.values(), node.await(revived), keys),
+                revive(node.await(earlier), node.await(revived), keys),
                 node.await(notes),
                 node.await(restored),
                 node.await(restoredNotes),
                 node.await(old),
                 node.await(fresh));
         return new Batch(keys, found, replacement.changes() != null);
+    }
+
+    /** See {@link Overlaid#revived}. */
+    private Values revive(Values entries, Values settled, KeyBatch keys) {
+        int cellCount = table.schema().cellCount();
+        return settled.bytes() == 0
+                ? entries
+                : node.compute(() -> {
+                    Values all = new Values();
+                    for (int index = 0; index < keys.count(); index++) {
+                        Value earlier = settled.get(index);
+                        Value now = earlier == null ? null : entries.get(index);
+                        if (earlier != null && now != null) {
+                            all.set(
+                                    index,
+                                    ValueAt.of(Trace.revive(now.entry(cellCount, null), earlier.entry(cellCount, null))
+                                            .encode()));
+                        }
+                    }
+                    all.addAll(entries);
+                    return all;
+                });
     }
 
     private CompletableFuture<Values> find(List<Layer> stack, Slice slice, KeyBatch keys, IntConsumer meter) {

@@ -21,8 +21,8 @@ import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
-import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,15 +77,12 @@ public final class HandEditing {
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
         History history = new History(node);
-        List<Base> later = history.basesAfter(table, base);
-        if (later == null
-                || !later.stream()
-                        .allMatch(next -> next.content() instanceof Base.Live live
-                                && live.renames().isEmpty())) {
+        List<Table> later = history.tenuresAfter(table, base);
+        if (later == null || !later.stream().allMatch(this::keepsNames)) {
             throw conflict("The table may have been dropped, or its columns renamed, after version " + base
                     + ". Export it again.");
         }
-        LaterEdits laterEdits = new LaterEdits(history, name, table, base, later);
+        LaterEdits laterEdits = new LaterEdits(node, history, name, table, base, later);
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
         List<Key> keys = List.copyOf(changes.keySet());
         Portions portions =
@@ -123,6 +120,11 @@ public final class HandEditing {
         return node.compute(entries::toRun);
     }
 
+    private boolean keepsNames(Table end) {
+        Tenure tenure = end.lineage().tenure();
+        return end.exists() && (tenure.version() <= base || tenure.renames().isEmpty());
+    }
+
     private Map<Key, HandEdits.Change> sorted() {
         int[] lost = IntStream.range(0, edits.columns().size())
                 .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
@@ -157,9 +159,9 @@ public final class HandEditing {
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
-        // An upload may or may not keep the entry of a cleared key, so that must not count afterwards.
-        boolean isForgettable =
-                !entry.holdsAnything() && entry.version() < table.base().version();
+        // A replace may or may not keep the entry of a cleared key, so that must not count afterwards.
+        boolean isForgettable = !entry.holdsAnything()
+                && entry.version() < table.lineage().tenure().version();
         boolean isDroppedByAFile = now == null && (entry.rowEditedAt() <= base || isForgettable);
         boolean reversesRow = (now == null) != (after == null)
                 && edited.has(now == null ? Entry.Presence.ABSENT : Entry.Presence.PRESENT);
@@ -182,7 +184,7 @@ public final class HandEditing {
         if (reversesRow || !contested.isEmpty()) {
             note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
-            entries.add(key, entry.deleted(version, table.base().version()));
+            entries.add(key, entry.deleted(version, table.remembersEditsAfter()));
         } else {
             // A row that a later upload took out comes back whole, since no upload drops an edit.
             add(

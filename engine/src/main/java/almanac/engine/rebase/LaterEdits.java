@@ -1,17 +1,20 @@
 package almanac.engine.rebase;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
+import almanac.engine.history.Traces;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.LayerReader;
 import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
-import almanac.format.keyed.Value;
-import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -64,33 +67,51 @@ final class LaterEdits {
         }
     }
 
+    private final Node node;
     private final History history;
     private final TableName name;
     private final Table table;
     private final long since;
-    private final List<Base> uploads;
+    private final List<Table> tenures;
 
-    /** @param uploads those after {@code since}, newest first */
-    LaterEdits(History history, TableName name, Table table, long since, List<Base> uploads) {
+    /** @param tenures see {@link History#tenuresAfter} */
+    LaterEdits(Node node, History history, TableName name, Table table, long since, List<Table> tenures) {
+        this.node = node;
         this.history = history;
         this.name = name;
         this.table = table;
         this.since = since;
-        this.uploads = uploads;
+        this.tenures = tenures;
     }
 
     /**
-     * For each key, the places of edits that may have settled, which leaves no trace in the table. Such an edit was held just before
-     * an upload, and the first one after it settles nothing.
+     * For each key, the places of edits that may have settled, which leaves nothing in its entry. Such an edit is in
+     * the trail of its tenure, or was held at that tenure's end. The first upload after an edit settles nothing.
      */
     Map<Key, Places> ofEarlierUploads(LayerReader reader, List<Key> keys, Lane lane) {
         Map<Key, Places> found = new HashMap<>();
         keys.forEach(key -> found.put(key, new Places()));
-        for (int index = uploads.size() - 2; index >= 0; index--) {
-            long previous = uploads.get(index + 1).version();
+        for (Table end : tenures.reversed()) {
+            int cellCount = end.schema().cellCount();
+            IntUnaryOperator positions = positionsOf(end);
+            Row unread = new Row(new byte[cellCount][]);
             try {
-                history.reading(name, uploads.get(index).version() - 1, then -> {
-                    add(then, previous, reader.find(Run.layers(then.snapshot().edits()), keys, lane), found);
+                History.unlessExpired(
+                                node,
+                                name,
+                                () -> Traces.of(reader, end.lineage().trail().after(since), keys, lane))
+                        .forEach((key, trace) -> requireNonNull(found.get(key))
+                                .add(trace.settledAfter(since, unread), positions, end.version()));
+                if (end.version() == table.version() || end.base().version() <= since) {
+                    continue;
+                }
+                history.reading(name, end.version(), then -> {
+                    reader.find(Run.layers(then.snapshot().edits()), keys, lane)
+                            .forEach((key, held) -> requireNonNull(found.get(key))
+                                    .add(
+                                            held.entry(cellCount, null),
+                                            positions,
+                                            end.base().version()));
                     return true;
                 });
             } catch (AlmanacException e) {
@@ -105,16 +126,12 @@ final class LaterEdits {
         return found;
     }
 
-    private void add(Table then, long until, Map<Key, Value> held, Map<Key, Places> found) {
+    /** For each of its cells, the position in the table as it is, or -1. */
+    private IntUnaryOperator positionsOf(Table then) {
         List<String> columns = table.schema().cellNames();
         int[] positions = then.schema().cellNames().stream()
                 .mapToInt(column -> Schema.indexOf(columns, column))
                 .toArray();
-        found.forEach((key, places) -> {
-            Value value = held.get(key);
-            if (value != null) {
-                places.add(value.entry(positions.length, null), cell -> positions[cell], until);
-            }
-        });
+        return cell -> positions[cell];
     }
 }

@@ -4,17 +4,25 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.format.keyed.Entry;
+import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
+import almanac.format.rule.Trace;
 import almanac.format.snapshot.Table;
 
 /** Has the entries of one partition meet an upload, in key order, and gathers what is to be written. One thread at a time. */
 final class Meetings {
     final RunBuffer edits = new RunBuffer();
     final RunBuffer notes = new RunBuffer();
+    final RunBuffer traces = new RunBuffer();
     final RebaseRule rule;
+
+    /** See {@link Endings#unsettled}. */
+    long unsettled;
 
     private final long version;
     private final Terms terms;
@@ -24,8 +32,11 @@ final class Meetings {
     /** Works out again what an earlier round made of a key. */
     private final RebaseRule earlierRule;
 
-    /** Whether that round met the same entries, and took the file for the previous one. */
-    private final boolean corrects;
+    private final Round.Mode mode;
+
+    private final Replacement replacement;
+    private final boolean leavesTraces;
+    private final long tenure;
 
     private long bytes;
     private long rebased;
@@ -34,14 +45,17 @@ final class Meetings {
     private long clashes;
     private long settled;
 
-    Meetings(Table table, Replacement replacement, Rebased soFar, Listing listing, boolean corrects) {
+    Meetings(Table table, Replacement replacement, Rebased soFar, Listing listing, Round.Mode mode) {
         this.version = table.version();
         this.terms = soFar.terms();
         this.keepsRuns = soFar.keepsRuns();
         this.rule = soFar.rule(table, replacement);
         this.earlierRule = soFar.rule(table, replacement);
         this.listing = listing;
-        this.corrects = corrects;
+        this.mode = mode;
+        this.replacement = replacement;
+        this.leavesTraces = replacement.leavesTraces();
+        this.tenure = table.lineage().tenure().version();
     }
 
     /** Returns {@link #bytes}. */
@@ -62,12 +76,25 @@ final class Meetings {
     }
 
     private void holdOne(Batch batch) {
+        if (replacement.merged() != null && isLeftByReplace(batch.entry)) {
+            return;
+        }
+        if (mode == Round.Mode.RETRACT) {
+            count(batch.meet(rule), -1);
+            return;
+        }
         check(batch, batch.meet(rule));
         count(rule, 1);
-        boolean writesEntry = writesEntry(rule);
-        boolean writesNotes = writesNotes(rule, batch);
-        boolean outranks = rule.outranksRestoredNotes();
-        boolean lists = rule.isCounted();
+        if (leavesTraces && rule.changesEntry()) {
+            trace(batch);
+        }
+        boolean corrects = mode == Round.Mode.CORRECT;
+        boolean hidesAll = mode == Round.Mode.AGAIN;
+        boolean writesEntry =
+                hidesAll || writesEntry(rule) || (leavesTraces && !keepsRuns && isNeededByUndo(batch.entry));
+        boolean writesNotes = hidesAll || writesNotes(rule, batch);
+        boolean outranks = hidesAll || rule.outranksRestoredNotes();
+        boolean lists = hidesAll || rule.isCounted();
 
         // What an earlier round made of the key lies above the table's runs, so it must be hidden.
         if (corrects || batch.earlier.exists()) {
@@ -96,6 +123,28 @@ final class Meetings {
         if (lists) {
             listing.add(batch, rule);
         }
+    }
+
+    /** What a repeat settles from before its tenure comes back with an undo anyway. */
+    private void trace(Batch batch) {
+        int cellCount = replacement.schema().cellCount();
+        boolean isMerge = replacement.merged() != null;
+        Entry before = batch.entry.toValue().entry(cellCount, batch.old.toRow(cellCount));
+        Value trace = Trace.ofMeeting(rule, before, isMerge ? 0 : tenure, isMerge);
+        if (trace != null) {
+            add(traces, batch, ValueAt.of(trace));
+        }
+    }
+
+    /** A replace after the merge's base may or may not have kept the entry of a cleared key, so that must not count. */
+    private boolean isLeftByReplace(ValueAt entry) {
+        long editedAt = EntryBytes.versionAt(entry.bytes, entry.from);
+        return editedAt > terms.base() && editedAt < tenure && entry.toValue().holdsNothing();
+    }
+
+    /** Even one that holds nothing tells that its key was edited after the upload that began the tenure. */
+    private boolean isNeededByUndo(ValueAt entry) {
+        return EntryBytes.versionAt(entry.bytes, entry.from) > tenure;
     }
 
     private void add(RunBuffer run, Batch batch, ValueAt value) {
@@ -138,5 +187,6 @@ final class Meetings {
         overwritten += met.isOverwritten() ? sign : 0;
         clashes += met.hasClashed() ? sign : 0;
         settled += met.isSettled() ? sign : 0;
+        unsettled += met.endsAnEdit() ? sign : 0;
     }
 }

@@ -1,15 +1,27 @@
 package almanac.engine.rebase;
 
+import almanac.format.cells.Schema;
 import almanac.format.keyed.Run;
+import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
 
 /**
  * What a merge brings beside its file.
  *
  * @param named a changed or a removed row for each key that it names. Only those meet their edits
+ * @param traces of the same keys, for the table's trail
  */
-public record Merged(Run named, FileChanges changes) {
+public record Merged(Run named, Run traces, FileChanges changes) {
     public long keys() {
         return named.inserts().rows() + named.deletes().rows();
+    }
+
+    /** As a difference from the file that it has these changes against. */
+    public Replacement over(FileLayer previous, Schema schema, boolean endsWithLineBreak, long erasedRows) {
+        Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : named;
+        long rows = previous.rows() + changes.added() - changes.removed();
+        return Replacement.ofDifference(schema, run, changes, rows, endsWithLineBreak)
+                .from(this, erasedRows);
     }
 }

@@ -44,7 +44,7 @@ public final class RebaseHost {
             Rebased soFar,
             List<Run> runs,
             @Nullable List<Run> named,
-            boolean corrects,
+            Round.Mode mode,
             int leastBits,
             int partition)
             implements Call<Round.Met> {
@@ -57,7 +57,7 @@ public final class RebaseHost {
                     round.soFar(),
                     round.runs(),
                     round.named(),
-                    round.corrects(),
+                    round.mode(),
                     round.leastBits(),
                     partition);
         }
@@ -74,7 +74,7 @@ public final class RebaseHost {
                     soFar,
                     runs,
                     named,
-                    corrects,
+                    mode,
                     leastBits);
         }
     }

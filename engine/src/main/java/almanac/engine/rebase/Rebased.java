@@ -6,6 +6,7 @@ import almanac.format.rule.Presumptions;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.List;
@@ -29,7 +30,8 @@ public record Rebased(
         List<Run> edits,
         List<Run> notes,
         Report report,
-        Counts counts) {
+        Counts counts,
+        Endings endings) {
 
     /** Rows, by {@link Fate}. */
     public record Counts(long rebased, long kept, long overwritten, long clashes, long settled) {
@@ -49,7 +51,17 @@ public record Rebased(
     public static Rebased nothing(Terms terms, boolean reportMayStop) {
         List<Run> none = List.of();
         return new Rebased(
-                terms, 0, 0, none, false, Presumptions.NONE, none, none, Report.empty(reportMayStop), Counts.ZERO);
+                terms,
+                0,
+                0,
+                none,
+                false,
+                Presumptions.NONE,
+                none,
+                none,
+                Report.empty(reportMayStop),
+                Counts.ZERO,
+                Endings.NONE);
     }
 
     /** The table's runs that have edits after {@link #through}. */
@@ -85,28 +97,63 @@ public record Rebased(
                 presumedThrough(Long.MAX_VALUE, replacement));
     }
 
+    /** With all its work to be done again. The rounds still count. */
+    Rebased anew() {
+        List<Run> none = List.of();
+        return new Rebased(
+                terms,
+                0,
+                rounds,
+                none,
+                false,
+                Presumptions.NONE,
+                none,
+                none,
+                Report.empty(report.mayStop()),
+                Counts.ZERO,
+                Endings.NONE);
+    }
+
+    Rebased countingAs(Rebased other) {
+        return new Rebased(
+                terms, through, rounds, seen, keepsRuns, presumed, edits, notes, report, other.counts, other.endings);
+    }
+
     Rebased on(Terms later) {
-        return new Rebased(later, through, rounds, seen, keepsRuns, presumed, edits, notes, report, counts);
+        return new Rebased(later, through, rounds, seen, keepsRuns, presumed, edits, notes, report, counts, endings);
     }
 
     /** All that a partition needs of it. */
     Rebased withoutRuns(long storedBelow) {
         Report bare = new Report(List.of(), report.mayStop(), storedBelow);
-        return new Rebased(terms, through, rounds, seen, keepsRuns, presumed, List.of(), List.of(), bare, counts);
+        return new Rebased(
+                terms, through, rounds, seen, keepsRuns, presumed, List.of(), List.of(), bare, counts, Endings.NONE);
     }
 
     /** As if the rounds had not seen the runs that are lost. */
     Rebased without(Damage.Loss loss) {
         List<Run> sound = seen.stream().filter(run -> !loss.hits(run)).toList();
-        return new Rebased(terms, through, rounds, sound, keepsRuns, presumed, edits, notes, report, counts);
+        // What is lost ends, so the upload is no repeat.
+        return new Rebased(
+                terms,
+                through,
+                rounds,
+                sound,
+                keepsRuns,
+                presumed,
+                edits,
+                notes,
+                report,
+                counts,
+                endings.and(1, Commit.NO_CHANGE));
     }
 
     Rebased planned(boolean keeps, Presumptions next) {
-        return new Rebased(terms, through, rounds, seen, keeps, next, edits, notes, report, counts);
+        return new Rebased(terms, through, rounds, seen, keeps, next, edits, notes, report, counts, endings);
     }
 
     /** After a round on that table. */
-    Rebased and(Table table, Run moreEdits, Run moreNotes, Report all, Counts more) {
+    Rebased and(Table table, Run moreEdits, Run moreNotes, Report all, Counts more, Endings ended) {
         return new Rebased(
                 terms,
                 table.version(),
@@ -117,7 +164,8 @@ public record Rebased(
                 concat(edits, List.of(moreEdits)),
                 concat(notes, List.of(moreNotes)),
                 all,
-                counts.plus(more));
+                counts.plus(more),
+                ended);
     }
 
     /**

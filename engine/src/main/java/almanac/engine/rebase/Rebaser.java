@@ -68,12 +68,8 @@ public final class Rebaser {
         this(node, name, replacement, objects, Long.MAX_VALUE);
     }
 
-    /** The committer's, whose output goes into the pack. Past {@code packBytes} it throws {@link TooWideException}. */
-    public Rebaser(Node node, TableName name, Replacement replacement, long packBytes) {
-        this(node, name, replacement, null, packBytes);
-    }
-
-    private Rebaser(
+    /** Without {@code objects} the committer's, whose output goes into the pack. Past {@code packBytes} it throws {@link TooWideException}. */
+    Rebaser(
             Node node,
             TableName name,
             Replacement replacement,
@@ -113,13 +109,48 @@ public final class Rebaser {
         return new Rehearsal(table, rebased, holdsUntilMillis);
     }
 
+    /** The rehearsal as of a table that merges may have changed since. */
+    public Rehearsal carryOn(Rehearsal rehearsal, Table table) {
+        if (table.base().version() == rehearsal.table().base().version()) {
+            return rehearsal;
+        }
+        Rebased rebased =
+                round(table, pastMerges(new Prepared(rehearsal.table(), replacement, rehearsal.rebased()), table));
+        return new Rehearsal(table, rebased, holdsUntilMillis);
+    }
+
+    /**
+     * Extends work that was done before some merges. Those have changed the rows, entries and notes of the keys that they named,
+     * so these keys and the edited ones are taken out of the counts as they were, and met as they are.
+     */
+    Rebased pastMerges(Prepared was, Table table) {
+        Rebased soFar = was.rebased();
+        if (!was.keepsRoundsAt(table) || was.replacement().leavesTraces() != replacement.leavesTraces()) {
+            return soFar.anew();
+        }
+        List<Run> changes = Rebased.concat(table.lineage().trail().after(soFar.through()), soFar.unseen(table));
+        if (changes.isEmpty()) {
+            return soFar;
+        }
+        Rebased retracted = new Rebaser(node, name, was.replacement(), objects, packBytes)
+                .run(new Round(was.table(), was.replacement(), soFar, soFar.seen(), changes, Round.Mode.RETRACT, 0));
+        return run(new Round(
+                table,
+                replacement,
+                soFar.countingAs(retracted),
+                table.snapshot().edits(),
+                changes,
+                Round.Mode.AGAIN,
+                0));
+    }
+
     /** Turns a rehearsal into the first round of a difference, by meeting again the keys that differ. */
     public Rebased correct(Rehearsal rehearsal, Terms terms) {
         Rebased soFar = rehearsal.rebased().on(terms);
         List<Run> named = replacement.file().differences();
         return named.isEmpty()
                 ? soFar
-                : run(new Round(rehearsal.table(), replacement, soFar, soFar.seen(), named, true, 0));
+                : run(new Round(rehearsal.table(), replacement, soFar, soFar.seen(), named, Round.Mode.CORRECT, 0));
     }
 
     /** Makes the round that is under way fail soon. */
@@ -131,12 +162,18 @@ public final class Rebaser {
         List<Run> runs = soFar.unseen(table);
         if (runs.isEmpty()) {
             Run none = Commit.NO_CHANGE;
-            return soFar.and(table, none, none, soFar.report(), Rebased.Counts.ZERO);
+            return soFar.and(table, none, none, soFar.report(), Rebased.Counts.ZERO, soFar.endings());
         }
         Merged merged = replacement.merged();
         Rebased planned = soFar.seen().isEmpty() ? plan(table, soFar, runs) : soFar;
         return run(new Round(
-                table, replacement, planned, runs, merged == null ? null : List.of(merged.named()), false, 0));
+                table,
+                replacement,
+                planned,
+                runs,
+                merged == null ? null : List.of(merged.named()),
+                Round.Mode.MEET,
+                0));
     }
 
     private static Rebased checked(Table table, Rebased rebased) {
@@ -241,6 +278,7 @@ public final class Rebaser {
         final Deque<String> hosts = new ArrayDeque<>();
 
         Rebased.Counts counts = Rebased.Counts.ZERO;
+        long unsettled;
         long storedBelow;
         long keys;
         long hostedKeys;
@@ -266,6 +304,7 @@ public final class Rebaser {
             RunWriter entries = new RunWriter(node, objects, hash, partitionBits);
             RunWriter notes = new RunWriter(node, objects, hash, partitionBits);
             RunWriter fates = new RunWriter(node, objects, hash, partitionBits);
+            RunWriter traces = new RunWriter(node, objects, hash, partitionBits);
             // Partitions that were done here beside the holders would ask those for rows, and take more of their cores.
             int atOnce = hosts.isEmpty() ? atOnceHere : Math.min(hosts.size(), 4 * atOnceHere);
             // Edits wait for the committer, so it doesn't wait behind the builder's work for the same tenant.
@@ -283,11 +322,13 @@ public final class Rebaser {
                         }
                         keys += met.keys();
                         counts = counts.plus(met.counts());
+                        unsettled += met.unsettled();
                         storedBelow = Math.min(storedBelow, met.storedBelow());
                         holdsUntilMillis = Math.min(holdsUntilMillis, met.holdsUntilMillis());
                         entries.add(partition, met.entries());
                         notes.add(partition, met.notes());
                         fates.add(partition, met.fates());
+                        traces.add(partition, met.traces());
                     }));
             Rebased soFar = round.soFar();
             return soFar.and(
@@ -295,7 +336,8 @@ public final class Rebaser {
                     entries.finish(),
                     notes.finish(),
                     soFar.report().and(fates.finish(), storedBelow),
-                    counts);
+                    counts,
+                    soFar.endings().and(unsettled, traces.finish()));
         }
 
         private Round.Met meet(int partition) {

@@ -40,7 +40,8 @@ final class Remains {
                         base.replacedAt(),
                         live.with(file, sound(live.notes(), loss)),
                         base.past(),
-                        base.oldestVersion()));
+                        base.oldestVersion(),
+                        base.lineage()));
     }
 
     private static List<Run> sound(List<Run> runs, Damage.Loss loss) {

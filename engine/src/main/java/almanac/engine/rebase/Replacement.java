@@ -9,7 +9,6 @@ import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import almanac.format.rule.Presumptions;
-import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -33,9 +32,11 @@ public record Replacement(
         List<Run> notes,
         Presumptions presumed,
         @Nullable Merged merged,
-        @Nullable SkippedLines skipped) {
+        @Nullable SkippedLines skipped,
+        Overlaid overlaid) {
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
-        return new Replacement(schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null, null);
+        return new Replacement(
+                schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
     }
 
     /** A file of so many rows, as its difference from the previous one. */
@@ -43,24 +44,60 @@ public record Replacement(
             Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
         List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
         FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
-        return new Replacement(schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null, null);
+        return new Replacement(
+                schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
     }
 
     /** For a file that has turned out to be the previous one. */
     public Replacement unchanged() {
-        return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak())
-                .from(merged, file.erasedRows())
-                .skipping(skipped);
+        FileLayer same = new FileLayer(
+                FileSet.EMPTY, RowSet.EMPTY, List.of(), file.rows(), file.endsWithLineBreak(), file.erasedRows());
+        return new Replacement(
+                schema, renames, same, FileChanges.NONE, carried, notes, presumed, merged, skipped, overlaid);
     }
 
     public Replacement skipping(@Nullable SkippedLines lines) {
-        return new Replacement(schema, renames, file, changes, carried, notes, presumed, merged, lines);
+        return new Replacement(schema, renames, file, changes, carried, notes, presumed, merged, lines, overlaid);
     }
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
     public Replacement from(@Nullable Merged merge, long erasedRows) {
         return new Replacement(
-                schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge, skipped);
+                schema,
+                renames,
+                file.withErasedRows(erasedRows),
+                changes,
+                carried,
+                notes,
+                presumed,
+                merge,
+                skipped,
+                overlaid);
+    }
+
+    /** For a file that was built without so many of its rows, which later merges have removed. */
+    public Replacement lacking(long rows) {
+        return new Replacement(
+                schema,
+                renames,
+                file,
+                changes,
+                carried,
+                notes,
+                presumed,
+                merged,
+                skipped,
+                new Overlaid(0, -rows, 0, 0, 0, List.of()));
+    }
+
+    /** Whether it is a merge or may be a repeat, so that the table's trail must tell what it does to the edits. */
+    public boolean leavesTraces() {
+        return merged != null || FileChanges.NONE.equals(changes);
+    }
+
+    /** Its file's, before later merges were put in. */
+    public long rowsSent() {
+        return file.rows() - overlaid.rows();
     }
 
     /** Against the previous file, if the two were compared. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runs the edits, of which those after {@link Rebased#through} are met
  * @param named the file's rows of the only keys that meet their edits, or null if all do
- * @param corrects whether a rehearsal has met the same edits. Then all of them count, whatever their versions
+ *     For {@code RETRACT} and {@code AGAIN} they are runs of traces and edits, and name the keys that changed since
  * @param leastBits of its partitions, once fewer have turned out too wide; before that 0
  */
 record Round(
@@ -33,8 +33,22 @@ record Round(
         Rebased soFar,
         List<Run> runs,
         @Nullable List<Run> named,
-        boolean corrects,
+        Mode mode,
         int leastBits) {
+    public enum Mode {
+        MEET,
+        /** A rehearsal has met the same edits. All of them count, whatever their versions. */
+        CORRECT,
+        /** Takes out of the counts what the rounds so far made of some keys. It writes nothing. */
+        RETRACT,
+        /** Meets those keys anew, and hides whatever was written of them. */
+        AGAIN;
+
+        boolean isOfChangedKeys() {
+            return this == RETRACT || this == AGAIN;
+        }
+    }
+
     /** A partition's entries are this part of a run's file. With all that it writes, it takes about two such files of memory. */
     private static final int PARTITION_SHARE = 4;
 
@@ -58,14 +72,16 @@ record Round(
             RunBuffer.Partition entries,
             RunBuffer.Partition notes,
             RunBuffer.Partition fates,
+            RunBuffer.Partition traces,
             Rebased.Counts counts,
+            long unsettled,
             long keys,
             long storedBelow,
             long holdsUntilMillis)
             implements Weighed {
         @Override
         public long bytes() {
-            return Stream.of(entries, notes, fates)
+            return Stream.of(entries, notes, fates, traces)
                     .mapToLong(
                             files -> files.inserts().length() + files.deletes().length())
                     .sum();
@@ -79,7 +95,7 @@ record Round(
 
     /** The same round in more partitions. */
     Round finer(Settings.Sizes sizes) {
-        return new Round(table, replacement, soFar, runs, named, corrects, partitionBits(sizes) + FINER_BITS);
+        return new Round(table, replacement, soFar, runs, named, mode, partitionBits(sizes) + FINER_BITS);
     }
 
     /** Whether it has a partition for each entry, so that more would not help. */
@@ -116,7 +132,7 @@ record Round(
 
     /** The same round, once the report is known to stop at that place or before. */
     Round storingBelow(long place) {
-        return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects, leastBits);
+        return new Round(table, replacement, soFar.withoutRuns(place), runs, named, mode, leastBits);
     }
 
     /**
@@ -127,7 +143,7 @@ record Round(
     Met meet(Node node, Batches batches, int index, long mostBytes) {
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
-        Meetings meetings = new Meetings(table, replacement, soFar, listing, corrects);
+        Meetings meetings = new Meetings(table, replacement, soFar, listing, mode);
         long keys = 0;
         Deque<Slice> slices = new ArrayDeque<>(partition.split(sliceBits(node.sizes())));
         for (Slice slice = slices.poll(); slice != null; slice = slices.poll()) {
@@ -152,7 +168,9 @@ record Round(
                 meetings.edits.take(partition.bits()),
                 meetings.notes.take(partition.bits()),
                 listing.fates.take(partition.bits()),
+                meetings.traces.take(partition.bits()),
                 meetings.counts(),
+                meetings.unsettled,
                 allKeys,
                 listing.storedBelow,
                 meetings.rule.holdsUntilMillis()));
@@ -171,7 +189,10 @@ record Round(
     }
 
     private Batch read(Batches batches, Slice slice, IntConsumer meter) {
-        List<Run> seen = corrects ? List.of() : soFar.seen();
+        if (mode.isOfChangedKeys()) {
+            return batches.ofChanged(Run.layers(runs), requireNonNull(named), after(), slice, meter);
+        }
+        List<Run> seen = mode == Mode.CORRECT ? List.of() : soFar.seen();
         return named == null
                 ? batches.ofEdits(Run.layers(runs), after(), seen, slice, meter)
                 : batches.ofNamed(
@@ -179,12 +200,12 @@ record Round(
     }
 
     private long after() {
-        return corrects ? 0 : soFar.through();
+        return mode == Mode.CORRECT ? 0 : soFar.through();
     }
 
     /** The smaller of the edits and the named rows is walked, and the other is searched. */
     private boolean walksEdits() {
-        return named == null || after() > 0 || Run.bytes(runs) <= Run.bytes(named);
+        return !mode.isOfChangedKeys() && (named == null || after() > 0 || Run.bytes(runs) <= Run.bytes(named));
     }
 
     private List<Run> walked() {

@@ -55,7 +55,7 @@ public final class LastFiles {
             @Nullable Long bytes) {
         static final Family<Known> FAMILY = Family.of("last-file/", Known.class);
 
-        private boolean isOf(Table table) {
+        boolean isOf(Table table) {
             return table.exists()
                     && DigestKind.of(digest) != DigestKind.XXH3
                     && table.base().version() == baseVersion

@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.DifferenceBuilder;
@@ -8,13 +10,14 @@ import almanac.engine.build.MergeBuilder;
 import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Workshop;
-import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.rebase.Merged;
+import almanac.engine.rebase.Overlaid;
 import almanac.engine.rebase.Replacement;
 import almanac.format.bytes.Address;
 import almanac.format.cells.KeyHash;
@@ -24,7 +27,6 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Commit;
-import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.List;
@@ -37,9 +39,11 @@ final class NextFile {
     private final Workshop workshop;
     private final Upload upload;
     private final Arrivals arrivals;
-    private final ObjectWriter objects;
+    private final UploadObjects objects;
     private final Supplier<Table> checkedTable;
     private @Nullable MergeBuilder merge;
+    private @Nullable Supplier<Replacement> merging;
+    private @Nullable Table builtOn;
 
     /** {@code checkedTable} gives the table as it is now, and throws if the upload has no chance any more. */
     NextFile(
@@ -47,7 +51,7 @@ final class NextFile {
             Workshop workshop,
             Upload upload,
             Arrivals arrivals,
-            ObjectWriter objects,
+            UploadObjects objects,
             Supplier<Table> checkedTable) {
         this.node = node;
         this.workshop = workshop;
@@ -68,10 +72,29 @@ final class NextFile {
                         fresh,
                         Repeats.of(node, parts, checkedTable.get(), arrivals.previous),
                         endsWithLineBreak);
-            case UploadPlan.Merge _ -> merged(upload.columns().stored(schema), fresh, endsWithLineBreak);
+            case UploadPlan.Merge _ -> {
+                merging = () -> merged(upload.columns().stored(schema), fresh, endsWithLineBreak);
+                yield merging.get();
+            }
             case UploadPlan.AsEdits _ -> Replacement.of(schema, List.of(), whole(fresh, endsWithLineBreak));
             case UploadPlan.Restore _ -> throw new IllegalStateException("a restore receives no rows");
         };
+    }
+
+    /** Puts the merge's rows into the table's file as that is now. */
+    Replacement mergeAgain() {
+        return requireNonNull(merging).get();
+    }
+
+    /** The table's last file, in place of one that is known to be the same. */
+    Replacement sameAs(Table table) {
+        builtOn = table;
+        return Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
+    }
+
+    /** The table whose file the built one is a difference from. Any will do for one that is whole. */
+    Table builtOn() {
+        return builtOn != null ? builtOn : checkedTable.get();
     }
 
     /** As much of the table as a dry run must compare with the file that was built. */
@@ -80,33 +103,35 @@ final class NextFile {
     }
 
     RowFileWriter writer() {
-        return new Receiver(node, workshop, upload, objects, arrivals).writer();
+        return new Receiver(node, workshop, upload, objects.writer(), arrivals).writer();
     }
 
     private Replacement replaced(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak) {
-        DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, checkedTable.get());
-        Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
-        if (built != null) {
-            return built;
+        builtOn = checkedTable.get();
+        DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, builtOn);
+        Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects.writer());
+        if (built == null) {
+            RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
+            built = Replacement.of(schema, upload.columns().renames(checkedTable.get()), whole(all, endsWithLineBreak));
         }
-        RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
-        return Replacement.of(schema, upload.columns().renames(checkedTable.get()), whole(all, endsWithLineBreak));
+        return built.lacking(repeats.removedByMerges());
     }
 
-    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole. */
+    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a replace is open. */
     private Replacement merged(Schema schema, RowSet rows, boolean endsWithLineBreak) {
         Table table = checkedTable.get();
+        upload.checks().check(table, Replacement.of(schema, List.of(), FileLayer.EMPTY));
+        builtOn = table;
+        objects.suit(table);
         FileLayer previous = table.base().file();
         MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema);
         merge = builder;
-        Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects));
-        FileChanges changes = merged.changes();
-        Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();
+        Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects.writer()));
+
         // The next whole file is judged by how the last whole one ended.
         boolean endsLines = previous.rowsAsSent() == 0 ? endsWithLineBreak : previous.endsWithLineBreak();
-        Replacement built = Replacement.ofDifference(
-                        schema, run, changes, previous.rows() + changes.added() - changes.removed(), endsLines)
-                .from(merged, builder.erasedRowsLeft());
+        Replacement built = merged.over(previous, schema, endsLines, builder.erasedRowsLeft());
+        Run run = built.file().differences().stream().findAny().orElse(Commit.NO_CHANGE);
         boolean fitsQuota = workshop.quotaAllows(upload.table(), previous, run);
         if (!upload.plan().commits()) {
             if (!fitsQuota) {
@@ -117,9 +142,12 @@ final class NextFile {
         if (fitsQuota && run.bytes() <= workshop.roomOver(previous)) {
             return built;
         }
-        upload.checks().check(checkedTable.get(), built);
-        RowSet all = node.damage()
-                .explaining(upload.table(), () -> builder.allRows(built.fileOver(checkedTable.get()), writer()));
+        if (!previous.rowSet().isEmpty() && Fold.isRaced(node.catalog(), upload.table())) {
+            checkRoom(previous.bytes() + run.bytes());
+            return built;
+        }
+        upload.checks().checkGuards(table, built);
+        RowSet all = node.damage().explaining(upload.table(), () -> builder.allRows(built.fileOver(table), writer()));
         return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged, builder.erasedRowsLeft());
     }
 
@@ -158,11 +186,12 @@ final class NextFile {
                 copy(Run.layers(source.base().notes()), source.hash()),
                 source.base().presumed(),
                 null,
-                null);
+                null,
+                Overlaid.NONE);
     }
 
     private List<Run> copy(List<Layer> layers, KeyHash hash) {
-        Run merged = Compactor.merge(node, layers, hash, () -> objects, Compactor.Sieve.ALL);
+        Run merged = Compactor.merge(node, layers, hash, () -> objects.writer(), Compactor.Sieve.ALL);
         return merged.isEmpty() ? List.of() : List.of(merged);
     }
 
@@ -170,14 +199,14 @@ final class NextFile {
         long seed = checkedTable.get().snapshot().seed();
         FileBuilder builder = new FileBuilder(node, upload, seed);
         if (builder.isSmall(rows)) {
-            FileLayer file = builder.keyed(rows, endsWithLineBreak, workshop, objects);
+            FileLayer file = builder.keyed(rows, endsWithLineBreak, workshop, objects.writer());
             checkRoom(file.bytes());
             return file;
         }
         checkRoom(rows.bytes());
-        RowSet saved = FileBuilder.saved(rows, objects);
+        RowSet saved = FileBuilder.saved(rows, objects.writer());
         index(saved, seed, true);
-        return builder.indexed(saved, endsWithLineBreak, objects);
+        return builder.indexed(saved, endsWithLineBreak, objects.writer());
     }
 
     /** The file of a dry run, or one that is saved as edits, goes to no copy. This node opens it itself when it needs it. */

@@ -274,13 +274,14 @@ public final class PartUploads {
             throw ErrorCode.FILE_UNKNOWN.because("The upload has parts already. Send the rest, and commit them.");
         }
         // Before the attempt, whose refusal would end the upload.
-        LastFiles.Known file = new LastFiles(node).prove(upload, checkedTable(record), digest, encoding);
+        Table table = checkedTable(record);
+        LastFiles.Known file = new LastFiles(node).prove(upload, table, digest, encoding);
         log.checkRoom(upload.table());
         Outcome outcome =
                 log.run(new Versioned<>(Upload.FAMILY, record.name(), record.generation(), upload), workflow -> {
                     try {
                         workflow.setDigest(digest);
-                        return workflow.stageAndCommit(workflow.repeat(file), List.of());
+                        return workflow.stageAndCommit(workflow.repeat(file, table), List.of());
                     } catch (AlmanacException e) {
                         if (!e.code().isRefusal()) {
                             throw e;

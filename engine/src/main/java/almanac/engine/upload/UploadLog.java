@@ -179,7 +179,7 @@ public final class UploadLog {
         barriers.pass();
         Upload.Progress progress = Upload.Progress.open(node.id());
         return new Upload(
-                Ids.next(node.scheduler()), table, kind, request, options, false, EditPolicy.UNSET, 0, progress);
+                Ids.next(node.scheduler()), table, kind, request, options, false, EditPolicy.UNSET, 0, null, progress);
     }
 
     /** The upload's record in the mirror. Another table's upload is as good as none. */
@@ -211,6 +211,7 @@ public final class UploadLog {
             return attempt.apply(workflow);
         } finally {
             running.remove(record.get().id(), workflow);
+            workflow.release();
             known.close();
         }
     }

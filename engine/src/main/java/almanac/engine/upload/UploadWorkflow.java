@@ -4,6 +4,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.DuplicateLines;
 import almanac.engine.build.HeadStart;
+import almanac.engine.build.PreviousFile;
 import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
@@ -14,7 +15,6 @@ import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
-import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
@@ -28,13 +28,14 @@ import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.CatchUp;
 import almanac.engine.rebase.Comparison;
+import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
-import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
+import almanac.engine.rebase.Sameness;
 import almanac.engine.storage.Damage;
-import almanac.engine.storage.Label;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
@@ -57,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *       fetched by the copies, while edits flow on.
  *   <li><b>Build</b> ({@link NextFile}): the copies index the row files. A small table is sorted instead, and a file
  *       that is much like the previous one becomes a difference, as does a merge.
- *   <li><b>Rebase</b>: the table's edits are rebased, with a {@link HeadStart} if they are many, then those that came meanwhile, and the copies finish fetching.
+ *   <li><b>Rebase</b>: the table's edits are rebased, with a {@link HeadStart} if they are many, then the edits and merges that came meanwhile ({@link CatchUp}), and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
@@ -73,7 +74,8 @@ final class UploadWorkflow {
 
     private final Node node;
     private final Workshop workshop;
-    private final ObjectWriter objects;
+    private final UploadObjects objects;
+    private final CatchUp catchUp;
     private final Arrivals arrivals;
     private final Staging staging;
     private final Upload upload;
@@ -91,11 +93,8 @@ final class UploadWorkflow {
         this.workshop = workshop;
         this.upload = record.get();
         this.guard = record.unchanged();
-        // While it is open, an upload in parts has no epoch, and several requests may try to commit it by its digest.
-        ObjectWriter writer = upload.resumable() && upload.progress().state() == Upload.State.OPEN
-                ? ObjectWriter.atRandom(node, upload.id())
-                : new ObjectWriter(node, upload.id(), upload.progress().epoch());
-        this.objects = writer.labelled(new Label(upload.table(), record.generation()));
+        this.objects = new UploadObjects(node, record);
+        this.catchUp = CatchUp.ofBuilder(node, upload.table(), objects::writer);
         this.arrivals = arrivals;
         this.staging = arrivals.staging;
         this.next = new NextFile(node, workshop, upload, arrivals, objects, this::checkedTable);
@@ -130,7 +129,8 @@ final class UploadWorkflow {
     }
 
     Received receive(Intake intake, Schema schema) {
-        return new Receiver(node, workshop, upload, objects, arrivals).receive(intake, schema, 0, this::checkedTable);
+        return new Receiver(node, workshop, upload, objects.writer(), arrivals)
+                .receive(intake, schema, 0, this::checkedTable);
     }
 
     RowFileWriter writer() {
@@ -161,15 +161,14 @@ final class UploadWorkflow {
 
     /** In place of a file that was not sent, since it has the digest of the table's last one. */
     Replacement repeat(String fileDigest, Encoding encoding) {
-        return repeat(new LastFiles(node).prove(upload, checkedTable(), fileDigest, encoding));
+        Table table = checkedTable();
+        return repeat(new LastFiles(node).prove(upload, table, fileDigest, encoding), table);
     }
 
-    Replacement repeat(LastFiles.Known proven) {
-        Table table = checkedTable();
+    Replacement repeat(LastFiles.Known proven, Table table) {
         known = proven;
-        return Replacement.of(table.schema(), List.of(), table.base().file())
-                .unchanged()
-                .skipping(known.skipped());
+
+        return next.sameAs(table).skipping(known.skipped());
     }
 
     /** In place of a file, another version's rows. */
@@ -188,66 +187,128 @@ final class UploadWorkflow {
         };
     }
 
-    private Outcome rebaseAndEnd(Replacement replacement, List<PointerStore.Condition> pins) {
-        Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
-        upload.checks().check(checkedTable(), replacement);
+    /** Ends this attempt. */
+    void release() {
+        objects.close();
+    }
+
+    private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
+        Prepared work = staged(built);
+        if (upload.plan() instanceof UploadPlan.Replace) {
+            work = withHeadStart(work);
+        }
+        // A merge's dry run has read the rows of just one file.
+        work = built.merged() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work);
+        checkKept(work.table(), work.replacement(), work.rebased());
+        return upload.plan().commits() ? commit(work, pins) : report(work);
+    }
+
+    /** Before its first round. */
+    private Prepared staged(Replacement built) {
+        Table builtOn = next.builtOn();
+        upload.checks().check(checkedTable(), built);
+        upload.checks().checkGuards(builtOn, built);
+        Prepared work = new Prepared(builtOn, built, arrivals.headStart.nothing(builtOn));
         if (upload.plan().commits()) {
             // The copies do the larger rounds, and need the file for that.
-            replacement
-                    .file()
-                    .layers()
-                    .forEach(layer -> staging.add(layer.files().files()));
-            staging.await();
+            stage(work);
         }
-        Rebased rebased = arrivals.headStart.before(rebaser, replacement);
+        return work;
+    }
+
+    private void stage(Prepared work) {
+        work.replacement()
+                .file()
+                .layers()
+                .forEach(layer -> staging.add(layer.files().files()));
+        Stream.concat(work.replacement().carried().stream(), work.rebased().edits().stream())
+                .forEach(run -> staging.add(run.files()));
+        staging.await();
+    }
+
+    /** With the merges so far in its file, which may then turn out to be the table's. */
+    private Prepared withHeadStart(Prepared work) {
         Table table = checkedTable();
-        upload.checks().check(table, replacement);
-        rebased = rebaser.advance(table, rebased);
-        checkKept(table, replacement, rebased);
-        return upload.plan().commits()
-                ? commit(replacement, rebaser, rebased, pins)
-                : report(table, replacement, rebased);
+        upload.checks().check(table, work.replacement());
+        Replacement file = catchUp.fileAt(table, work);
+        if (upload.plan().commits()
+                && file.changes() == null
+                && Sameness.holds(node, upload.table(), table, file)
+                && node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) == null) {
+            file = file.unchanged();
+        }
+        return new Prepared(table, file, arrivals.headStart.before(table, file, objects::writer));
+    }
+
+    /** Up to the table as it is now. */
+    private Prepared advance(Prepared soFar) {
+        Prepared work = soFar;
+        Table table = checkedTable();
+        for (; work.isOutdatedBy(table); table = checkedTable()) {
+            work = staged(next.mergeAgain().skipping(soFar.replacement().skipped()));
+        }
+        upload.checks().check(table, work.replacement());
+        work = catchUp.to(table, work);
+        upload.checks().checkGuards(table, work.replacement());
+        return work;
     }
 
     /** Ends a dry run. */
-    private Outcome report(Table table, Replacement replacement, Rebased rebased) {
-        Table before = next.toCompare(table);
-        List<Run> edits = rebased.editsOver(table, replacement);
+    private Outcome report(Prepared work) {
+        Table before = next.toCompare(work.table());
+        List<Run> edits = work.rebased().editsOver(work.table(), work.replacement());
         Preview preview = node.damage()
                 .explaining(
-                        upload.table(), () -> Comparison.of(node, workshop.local(), before, replacement, edits, null));
-        UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
-        return close(result.end(Upload.State.ABORTED, rebased, digest));
+                        upload.table(),
+                        () -> Comparison.of(node, workshop.local(), before, work.replacement(), edits, null));
+        UploadResult result = UploadResult.of(upload, work.table().version(), work, preview);
+        return close(result.end(Upload.State.ABORTED, work.rebased(), digest));
     }
 
-    private Outcome commit(Replacement replacement, Rebaser rebaser, Rebased soFar, List<PointerStore.Condition> pins) {
-        Rebased rebased = soFar;
-        List<PointerStore.Condition> guards =
-                Stream.concat(Stream.of(guard), pins.stream()).toList();
+    private Outcome commit(Prepared soFar, List<PointerStore.Condition> pins) {
+        Prepared work = soFar;
         for (long lastMillis = Long.MAX_VALUE; ; ) {
-            rebased.edits().forEach(run -> staging.add(run.files()));
-            staging.await();
+            stage(work);
+            if (upload.outlastsPurges()) {
+                new MergePause(node, upload.table()).awaitEnd();
+            }
             long startMillis = node.nowMillis();
-            Table table = checkedTable();
-            upload.checks().check(table, replacement);
-            rebased = rebaser.advance(table, rebased);
+            work = advance(work);
             long tookMillis = node.nowMillis() - startMillis;
             // Once the rounds no longer get shorter, another would leave the committer no less.
             if (tookMillis <= QUICK_ROUND_MILLIS || tookMillis > lastMillis / 2) {
-                Outcome outcome = workshop.writes()
-                        .send(upload.table(), new Operation.CommitUpload(upload, guards, replacement, rebased, digest));
-                if (known != null
-                        && outcome instanceof Outcome.Ended ended
-                        && ended.upload() == upload.id()
-                        && ended.result() != null) {
-                    new LastFiles(node).remember(upload.table(), known, ended.result());
-                }
+                Outcome outcome = send(work, pins);
                 if (!(outcome instanceof Outcome.Behind)) {
                     return outcome;
                 }
+                node.catalog().sync();
             }
             lastMillis = tookMillis;
         }
+    }
+
+    private Outcome send(Prepared work, List<PointerStore.Condition> pins) {
+        List<PointerStore.Condition> guards = Stream.of(Stream.of(guard), pins.stream(), objects.guards())
+                .flatMap(each -> each)
+                .toList();
+        Outcome outcome = workshop.writes()
+                .send(
+                        upload.table(),
+                        new Operation.CommitUpload(
+                                upload,
+                                guards,
+                                work.table().snapshot().base(),
+                                work.replacement(),
+                                work.rebased(),
+                                digest));
+        if (known != null
+                && outcome instanceof Outcome.Ended ended
+                && ended.upload() == upload.id()
+                && ended.result() != null
+                && ended.result().rebasedMerges() == 0) {
+            new LastFiles(node).remember(upload.table(), known, ended.result());
+        }
+        return outcome;
     }
 
     private Outcome commitAsEdits(Replacement file, Charge charge) {

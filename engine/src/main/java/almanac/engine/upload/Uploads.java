@@ -31,10 +31,10 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
-import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -175,6 +175,12 @@ public final class Uploads {
     }
 
     private Restore undoing(TableName table, long upload) {
+        node.catalog().sync();
+        Tenure tenure = node.table(table).lineage().tenure();
+        if (tenure.upload() == upload && upload != 0) {
+            // Its outcome may have expired.
+            return undoing(upload, tenure.version(), tenure.created());
+        }
         UploadStatus status = log.status(table, upload);
         if (status.state() != Upload.State.COMMITTED) {
             throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
@@ -183,8 +189,20 @@ public final class Uploads {
         if (result.mode() == RuleOptions.Mode.EDITS && FileChanges.NONE.equals(result.changes())) {
             throw ErrorCode.CONFLICT.because("That upload changed nothing, so there is nothing to undo.");
         }
-        long before = result.created() ? 0 : result.version() - 1;
-        return new Restore(before, upload, UploadOptions.ofRestore(result.version(), false));
+        Long first = result.first();
+        if (first != null) {
+            AlmanacException refusal = ErrorCode.CONFLICT.because(
+                    "That upload only repeated the table's file, so there is nothing to undo."
+                            + (first == 0
+                                    ? ""
+                                    : " To take the file back, undo its first sending, " + Ids.text(first) + "."));
+            throw first == 0 ? refusal : refusal.with("first", Ids.text(first));
+        }
+        return undoing(upload, result.version(), result.created());
+    }
+
+    private static Restore undoing(long upload, long version, boolean created) {
+        return new Restore(created ? 0 : version - 1, upload, UploadOptions.ofRestore(version, false));
     }
 
     /** Notes which file a refusal is of. If its body turns out to be broken, throws that instead. */
@@ -231,7 +249,8 @@ public final class Uploads {
     }
 
     private UploadResult restore(TableName table, Request request, Restore restore) {
-        Upload draft = log.draft(table, Upload.Kind.RESTORE, request, restore.options());
+        Upload draft = log.draft(
+                table, restore.undo() == 0 ? Upload.Kind.RESTORE : Upload.Kind.UNDO, request, restore.options());
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
             workflow.upload().checks().checkOpening(current, history);
@@ -239,10 +258,9 @@ public final class Uploads {
                 // The upload made the table, so only the edits since are left.
                 return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
             }
-            List<Rename> renamesBack = restore.undo() != 0
-                            && current.base().version() > restore.version()
-                            && current.base().content() instanceof Base.Live undone
-                    ? Rename.undoing(undone.renames(), undone.schema())
+            Tenure tenure = current.lineage().tenure();
+            List<Rename> renamesBack = restore.undo() != 0 && tenure.version() > restore.version()
+                    ? Rename.undoing(tenure.renames(), current.schema())
                     : List.of();
             try (History.Pinned source = history.pin(table, restore.version())) {
                 history.checkFile(table, restore.version());

@@ -60,7 +60,10 @@ final class Aftermath {
         });
         Set<String> old = new TreeSet<>(cluster.objects.names(""));
         List<String> sweeps = pointers.names(Sweep.FAMILY);
-        long cleaningMillis = settings.relocationMillis() + settings.historyMillis() + 10 * settings.cleaningMillis();
+        long cleaningMillis = settings.relocationMillis()
+                + settings.historyMillis()
+                + settings.undoMillis()
+                + 10 * settings.cleaningMillis();
         becomesEmpty(cleaningMillis + STRAGGLERS_MILLIS, "objects", () -> garbage(old));
         becomesEmpty(
                 cleaningMillis,

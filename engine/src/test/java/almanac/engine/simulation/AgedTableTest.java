@@ -217,7 +217,7 @@ class AgedTableTest {
                     IntStream.range(0, random.nextInt(3)).forEach(_ -> aged.editAtRandom(30));
                 });
                 aged.checkListings(result);
-                if (random.nextInt(6) == 0) {
+                if (random.nextInt(6) == 0 && result.first() == null) {
                     aged.editAtRandom(10);
                     scene.undo(result);
                 }

@@ -60,6 +60,18 @@ final class Ask {
         return ledger.name;
     }
 
+    boolean isMerge() {
+        return rule().mode() == RuleOptions.Mode.MERGE;
+    }
+
+    boolean isUndo() {
+        return intent instanceof Intent.Restore restore && restore.isUndo();
+    }
+
+    boolean refuses() {
+        return options().refuse() == null ? options().base() != null : options().refuse();
+    }
+
     boolean isDryRun() {
         return intent instanceof Intent.Replace replace && replace.options().dryRun();
     }

@@ -34,6 +34,7 @@ import almanac.format.rows.RowFile;
 import almanac.format.rule.Notes;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -81,6 +82,9 @@ final class Auditor {
     int differences;
 
     int folds;
+
+    /** How often commits met other uploads, in each way. */
+    final Map<String, Integer> met = new TreeMap<>();
 
     Auditor(Cluster cluster) {
         this.cluster = cluster;
@@ -214,6 +218,7 @@ final class Auditor {
                 false,
                 EditPolicy.UNSET,
                 end.base(),
+                null,
                 null);
     }
 
@@ -222,7 +227,7 @@ final class Auditor {
             forgotten(ledger, pointer);
             return;
         }
-        Table table = tableAt(pointer);
+        Table table = tableAt(pointer.snapshot());
         Snapshot snapshot = table.snapshot();
         List<FileRef> files = new ArrayList<>(List.of(pointer.snapshot(), snapshot.base()));
         snapshot.edits().forEach(run -> files.addAll(run.files()));
@@ -266,14 +271,14 @@ final class Auditor {
         }
     }
 
-    private Table tableAt(Pointer pointer) {
-        Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
+    private Table tableAt(FileRef stored) {
+        Snapshot snapshot = Snapshot.decode(cluster.objects.read(stored));
         return new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
     }
 
     /** Which rows a purge erases depends on when it began, so that is taken from what it saved. Its client judges it. */
     private void purged(Ledger ledger, Pointer pointer) {
-        Table table = tableAt(pointer);
+        Table table = tableAt(pointer.snapshot());
         Set<String> staying = rowsOf(table, table.base().file().layers()).keySet();
         ledger.purge(ledger.now().purge(staying, key -> notesErasedRow(table, key)));
         // A purge cuts off exports.
@@ -360,6 +365,18 @@ final class Auditor {
                 }
                 case Intent.Replace _, Intent.Restore _ -> {
                     replaced = meet(ask, commit.upload());
+                    Lineage lineage = saved.lineage();
+                    replaced.checkRepeat(
+                            lineage.wholeAt() == saved.version()
+                                    && lineage.tenure().version() < saved.version(),
+                            !ask.renames().isEmpty());
+                    if (now.replacedAt() > opened.get(commit.upload()).base()) {
+                        met.merge(
+                                (ask.isMerge() ? "merge" : ask.isUndo() ? "undo" : "replace") + " over uploads",
+                                1,
+                                Integer::sum);
+                    }
+                    met.merge("repeats", replaced.isRepeat ? 1 : 0, Integer::sum);
                     yield replaced.result();
                 }
             };
@@ -441,7 +458,8 @@ final class Auditor {
 
     private void forgetExpired() {
         retained.values()
-                .removeIf(saved -> saved.ledger().mayHaveExpired(saved.table().version()));
+                .removeIf(
+                        saved -> saved.ledger().mayHaveLeftHistory(saved.table().version()));
     }
 
     private void checkNothingOwedIsGone() {
@@ -461,6 +479,15 @@ final class Auditor {
                                 !Remnant.objectsOf(run).isEmpty() && cluster.objects.isSaved(Remnant.nameFor(run)))
                         .forEach(run -> run.files().forEach(owed::remove)));
         current.values().forEach(saved -> owed.addAll(saved.table().snapshot().files()));
+        for (Saved saved : current.values()) {
+            saved.table().lineage().kept().stream()
+                    .filter(kept -> saved.ledger().isKept(kept.version()))
+                    .map(kept -> Snapshot.decode(cluster.objects.read(kept.snapshot())))
+                    .forEach(kept -> {
+                        owed.addAll(Base.decode(kept.base().inlineBytes()).files());
+                        kept.edits().forEach(run -> owed.addAll(run.files()));
+                    });
+        }
         owed.forEach(cluster.objects::read);
     }
 }

@@ -421,6 +421,7 @@ class DamagedTablesTest {
             return new Operation.CommitUpload(
                     record.get(),
                     List.of(record.unchanged()),
+                    table.snapshot().base(),
                     Replacement.of(table.schema(), List.of(), table.base().file()),
                     Rebased.nothing(record.get().terms(node.clock().read()), false),
                     null);

@@ -100,6 +100,7 @@ record Difference(
             return new Settings(
                     hashSeed,
                     windowMillis,
+                    windowMillis + 2 * Twin.STEP_HOURS * Scene.HOUR_MILLIS,
                     windowMillis,
                     windowMillis,
                     3,

@@ -27,7 +27,7 @@ final class Editor {
         } else if (dice.chance(0.006)) {
             Ask ask = work.auditor.ask(ledger, new Intent.Drop());
             send("drop", ask, engine -> engine.tables().drop(ask.table(), ask.caller));
-        } else if (dice.chance(0.03)) {
+        } else if (dice.chance(work.hasFeeds && ledger.settings.policy().settleHours() == null ? 0.5 : 0.03)) {
             configure(ledger);
         } else {
             edit(ledger);

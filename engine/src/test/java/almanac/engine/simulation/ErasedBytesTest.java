@@ -675,6 +675,7 @@ class ErasedBytesTest {
             scene.cluster.settings = new Settings(
                     was.seed() + 1,
                     was.historyMillis(),
+                    was.undoMillis(),
                     was.idempotencyMillis(),
                     was.uploadIdleMillis(),
                     was.pastUploads(),

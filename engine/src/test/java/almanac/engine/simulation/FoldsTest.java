@@ -37,14 +37,14 @@ class FoldsTest {
         Scene.nightly(scene -> {
             long first = scene.replace("", file(rows, VALUE)).version();
             change(scene, rows, 0);
-            Scene.OpenUpload holdsItBack = scene.open("dry_run=true", file(1, VALUE));
+            Scene.OpenUpload holdsItBack = scene.open("dry_run=true&expect_rows=2", file(1, VALUE));
             change(scene, rows, 1);
             long edited = scene.put("edited", "a=1");
             long last = scene.put("edited", "a=2");
             List<String> before = scene.rows();
             assertThat(layer(scene).differences()).isNotEmpty();
 
-            Scene.assertRefused(ErrorCode.CONFLICT, holdsItBack::finish);
+            Scene.assertRefused(ErrorCode.ROW_COUNT_MISMATCH, holdsItBack::finish);
             awaitFold(scene);
 
             assertThat(scene.snapshot().version()).isEqualTo(last);
@@ -69,12 +69,12 @@ class FoldsTest {
             // The first upload has left the history, and so keeps nothing.
             change(scene, ROWS, 0);
             scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
-            Scene.OpenUpload holdsItBack = scene.open("dry_run=true", file(1, VALUE));
+            Scene.OpenUpload holdsItBack = scene.open("dry_run=true&expect_rows=2", file(1, VALUE));
             change(scene, ROWS, 1);
             scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 3000);
             long edited = scene.put("edited", "a=1");
             scene.put("edited", "a=2");
-            Scene.assertRefused(ErrorCode.CONFLICT, holdsItBack::finish);
+            Scene.assertRefused(ErrorCode.ROW_COUNT_MISMATCH, holdsItBack::finish);
             awaitFold(scene);
             scene.outside.sleep(2200);
 

@@ -209,6 +209,7 @@ class FormerTablesTest {
         return new Settings(
                 was.seed() + 1,
                 was.historyMillis(),
+                was.undoMillis(),
                 was.idempotencyMillis(),
                 was.uploadIdleMillis(),
                 was.pastUploads(),

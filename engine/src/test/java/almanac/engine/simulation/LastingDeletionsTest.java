@@ -176,7 +176,8 @@ class LastingDeletionsTest {
             new ScriptedTable(scene).setSettleHours(0);
             for (String step : (steps + " without without with").split(" ")) {
                 switch (step) {
-                    case "with" -> last = scene.replace("", file(2, "1"));
+                    // Its other row changes, since a repeat can't be undone.
+                    case "with" -> last = scene.replace("", "id,a", "k0,after " + last.version(), "k1,1");
                     case "without" -> last = scene.replace("", file(1, "1"));
                     case "overwrite" -> last = scene.replace("overwrite_edits=true", file(2, "1"));
                     case "undo" -> scene.undo(last);

@@ -8,14 +8,17 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
 import almanac.format.cells.Schema;
+import almanac.format.rule.Terms;
 import almanac.format.snapshot.Commit;
 import almanac.reference.FileSize;
 import almanac.reference.Incoming;
+import almanac.reference.LateUndo;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,11 +57,12 @@ final class Ledger {
     int purgedStep;
 
     private final Cluster cluster;
+    private final NavigableSet<Integer> purgedSteps = new TreeSet<>();
     private final List<Step> steps =
             new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, Map.of(), 0, 0)));
     private final List<Integer> lastStepOfVersion = new ArrayList<>(List.of(0));
 
-    /** The versions that ended a base. */
+    /** The versions that ended a tenure. */
     private final List<Long> replacements = new ArrayList<>();
 
     Ledger(Cluster cluster, TableName name) {
@@ -112,7 +116,9 @@ final class Ledger {
 
     void add(Step step) {
         long version = step.table().version();
-        if (step.table().replacedAt() == version && now().exists()) {
+        if (step.table().replacedAt() == version
+                && now().exists()
+                && (step.replaced() == null || step.replaced().beginsTenure())) {
             replacements.add(version);
         }
         steps.add(step);
@@ -128,6 +134,7 @@ final class Ledger {
         steps.add(new Step(
                 purged, last.kind(), List.of(), last.replaced(), last.renames(), last.atMillis(), last.sinceMillis()));
         purgedStep = lastStep();
+        purgedSteps.add(purgedStep);
         lastStepOfVersion.set((int) purged.version(), purgedStep);
     }
 
@@ -137,6 +144,21 @@ final class Ledger {
 
     /** Whether the promise to keep a version's rows has run out. */
     boolean mayHaveExpired(long version) {
+        return mayHaveLeftHistory(version) && !isKept(version);
+    }
+
+    /** Whether it is just before one of the last replaces, and is owed beyond the history. */
+    boolean isKept(long version) {
+        List<Long> later =
+                replacements.stream().filter(ended -> ended > version).toList();
+        return later.contains(version + 1)
+                && later.size() <= cluster.settings.pastUploads()
+                && later.stream().allMatch(ended -> at(ended).exists())
+                && version >= lastPurged().version()
+                && cluster.world.nowMillis() - stepOf(version + 1).sinceMillis() < cluster.settings.undoMillis();
+    }
+
+    boolean mayHaveLeftHistory(long version) {
         if (version >= now().version()) {
             return false;
         }
@@ -158,7 +180,7 @@ final class Ledger {
 
     /** What the documented rules say of an upload or a restore that meets the table at a step. */
     Verdict judge(Ask ask, Ask.Opening opening, int step) {
-        long base = opening.base();
+        long base = baseOf(ask, opening, step);
         Model table = steps.get(step).table();
         UploadOptions options = ask.options();
         Verdict verdict = new Verdict(EnumSet.noneOf(ErrorCode.class), EnumSet.noneOf(ErrorCode.class), null);
@@ -169,27 +191,29 @@ final class Ledger {
         if (options.ruleOptions().mode() == RuleOptions.Mode.EDITS) {
             return judgeAsEdits(ask, opening, table, verdict);
         }
-        boolean refuses = options.refuse() == null ? options.base() != null : options.refuse();
-        if (table.replacedAt() > base || (refuses && table.version() > base)) {
+        Meanwhile meanwhile = new Meanwhile(steps.subList(Math.min(lastStepOf(base), step) + 1, step + 1));
+        boolean undoesRepeat =
+                ask.isUndo() && stepOf(base).replaced() != null && stepOf(base).replaced().isRepeat;
+        if (undoesRepeat || meanwhile.hasRivalOf(ask) || (ask.refuses() && table.version() > base)) {
             verdict.must().add(ErrorCode.CONFLICT);
         }
         if (!options.create() && !table.exists()) {
             verdict.must().add(ErrorCode.TABLE_NOT_FOUND);
         }
-        if (mayHaveExpired(base)
+        if ((mayHaveLeftHistory(base)
+                        && !(ask.isUndo() && isKept(base - 1))
+                        && (options.base() != null || !outlastsPurges(ask)))
                 || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
         }
+        Map<String, String> renames = renames(ask, base, table);
         try {
-            table = table.renamed(renames(ask, base, table));
+            table = table.renamed(renames);
         } catch (AlmanacException e) {
             verdict.must().add(e.code());
         }
         judgeColumns(ask, base, table, verdict);
-        if (ask.options().ruleOptions().mode() == RuleOptions.Mode.MERGE && table.exists() && !at(base).exists()) {
-            // The table may have got its columns in another order meanwhile.
-            verdict.may().add(ErrorCode.CONFLICT);
-        }
+
         Model incoming;
         try {
             incoming = incoming(ask, table);
@@ -197,16 +221,49 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
-        Replaced replaced = new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming));
+        Model sent = incoming;
+        long merges = ask.isMerge() || meanwhile.hasRivalOf(ask) ? 0 : meanwhile.merges();
+        if (merges > 0 && !table.hasShapeOf(sent)) {
+            verdict.must().add(ErrorCode.CONFLICT);
+            return verdict;
+        }
+        incoming = merges == 0 ? sent : meanwhile.into(sent, renames);
+        if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
+            LateUndo undo = meanwhile.undo(base, sent, table, renames);
+            table = table.with(undo.present());
+            incoming =
+                    incoming.with(undo.returning(incoming.columns(), incoming.file()::get, cluster.world.nowMillis()));
+        }
+        boolean isAsSent = merges > 0 && !ask.isUndo();
+        Model previous = isAsSent ? at(base) : table;
+        Replaced.Sizes sizes = new Replaced.Sizes(
+                (isAsSent ? sent : incoming).size().rows(), previous.size().rows(), merges);
+        Replaced replaced = new Replaced(ask, table, incoming, sizes, base, way(ask, opening, incoming));
         if (!options.allowEmpty()
                 && !opening.policy().allowsShrink()
-                && replaced.result().sizeAsSent().isTooSmallAfter(table.sizeAsSent())) {
+                && (isAsSent ? sent : replaced.result()).sizeAsSent().isTooSmallAfter(previous.sizeAsSent())) {
             verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
         if (replaced.meeting.mayConflict()) {
             (replaced.meeting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
         return new Verdict(verdict.must(), verdict.may(), replaced);
+    }
+
+    /** A merge counts as opened at a purge that it has outlasted, unless it would then end more edits. */
+    private long baseOf(Ask ask, Ask.Opening opening, int step) {
+        boolean moves = outlastsPurges(ask)
+                && ask.options().base() == null
+                && !opening.overwrite()
+                && opening.policy().effectiveOnClash() != Terms.OnClash.FILE;
+        Integer purge = purgedSteps.floor(step);
+        return moves && purge != null
+                ? Math.max(opening.base(), steps.get(purge).table().version())
+                : opening.base();
+    }
+
+    private static boolean outlastsPurges(Ask ask) {
+        return ask.isMerge() && !ask.isDryRun() && !ask.refuses();
     }
 
     /** What a file that is saved as edits does to the table at a version. */
@@ -216,7 +273,7 @@ final class Ledger {
 
     private Verdict judgeAsEdits(Ask ask, Ask.Opening opening, Model table, Verdict verdict) {
         Model base = at(opening.base());
-        if (mayHaveExpired(base.version())) {
+        if (mayHaveLeftHistory(base.version())) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
         }
         if (!table.exists() || !base.exists()) {
@@ -261,7 +318,7 @@ final class Ledger {
 
     /** An undo gives columns their old names back. A new column that has taken such a name goes. */
     private Map<String, String> renames(Ask ask, long base, Model table) {
-        if (!(ask.intent instanceof Intent.Restore restore && restore.isUndo() && table.replacedAt() == base)) {
+        if (!ask.isUndo()) {
             return ask.renames();
         }
         Map<String, String> back = new TreeMap<>();
@@ -300,6 +357,9 @@ final class Ledger {
             if ((!options.allowSchemaChange() || options.ruleOptions().mode() == RuleOptions.Mode.MERGE)
                     && !(key.equals(table.key()) && header.equals(table.columns()))) {
                 verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
+            } else if (!header.equals(table.columns()) && table.replacedAt() > base) {
+                // Later merges don't fit, which shows before the rows are read.
+                verdict.must().add(ErrorCode.CONFLICT);
             }
         } else if (ask.intent instanceof Intent.Restore restore && restore.version() <= table.version()) {
             Model source = at(restore.version());

@@ -107,6 +107,10 @@ record Model(
         return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt, erased);
     }
 
+    Model with(Map<String, Edited> edits) {
+        return new Model(version, key, columns, rows, file, endsLines, edits, replacedAt, erased);
+    }
+
     boolean hasShapeOf(Model other) {
         return Objects.equals(key, other.key) && columns.equals(other.columns);
     }

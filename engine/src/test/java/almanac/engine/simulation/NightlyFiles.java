@@ -23,8 +23,11 @@ final class NightlyFiles {
         if (!table.exists()) {
             return work.anyUpload(ledger);
         }
-        boolean merges = dice.chance(0.3) && !table.file().isEmpty();
-        double change = table.file().size() < work.keys / 4 ? 1 : dice.oneOf(0.0, 0.05, 0.1, 0.2);
+        boolean merges =
+                dice.chance(work.hasFeeds ? 0.65 : 0.3) && !table.file().isEmpty();
+        double change = table.file().size() < work.keys / 4
+                ? 1
+                : work.hasFeeds ? (merges || dice.chance(0.25) ? 0.2 : 0) : dice.oneOf(0.0, 0.05, 0.1, 0.2);
         List<Map<String, String>> rows = new ArrayList<>();
         for (int index = 0; index < work.keys; index++) {
             String key = Workload.key(index);
@@ -32,7 +35,12 @@ final class NightlyFiles {
             boolean changes = dice.chance(change);
             boolean isThere = changes ? dice.chance(0.7) : old != null;
             if (merges ? changes : isThere) {
-                rows.add(work.row(table, key, old, changes ? 0.7 : 0));
+                // A feed's source often takes an edit over.
+                boolean agrees = changes && work.hasFeeds && dice.chance(0.5);
+                rows.add(
+                        agrees
+                                ? work.row(table, key, table.rows().get(key), 0)
+                                : work.row(table, key, old, changes ? 0.7 : 0));
                 rows.getLast().put(Csv.DELETE_COLUMN, isThere ? "" : "1");
             }
         }
@@ -42,8 +50,15 @@ final class NightlyFiles {
         } else {
             rows.forEach(row -> row.remove(Csv.DELETE_COLUMN));
         }
-        RuleOptions rule =
-                merges ? new RuleOptions(null, null, null, null, RuleOptions.Mode.MERGE, Csv.DELETE_COLUMN) : null;
+        RuleOptions rule = merges
+                ? new RuleOptions(
+                        work.hasFeeds ? work.anyOnClash() : null,
+                        null,
+                        null,
+                        null,
+                        RuleOptions.Mode.MERGE,
+                        Csv.DELETE_COLUMN)
+                : null;
         UploadOptions options = new UploadOptions(
                 null,
                 null,

@@ -184,7 +184,7 @@ final class Readers {
                             .map(table -> (long) table.rows().size()))
                     .as("rows")
                     .contains(described.rows());
-            assertThat(described.oldestVersion() <= 1 || ledger.mayHaveExpired(described.oldestVersion() - 1))
+            assertThat(described.oldestVersion() <= 1 || ledger.mayHaveLeftHistory(described.oldestVersion() - 1))
                     .as("the history starts at %d", described.oldestVersion())
                     .isTrue();
         });
@@ -289,7 +289,7 @@ final class Readers {
         if (!change.partial()) {
             return shown;
         }
-        assertThat(ledger.mayHaveExpired(change.version()))
+        assertThat(ledger.mayHaveLeftHistory(change.version()))
                 .as("the rows of %s have expired", change)
                 .isTrue();
         Model table = ledger.at(change.version());

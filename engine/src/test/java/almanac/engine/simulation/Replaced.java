@@ -20,25 +20,54 @@ import java.util.stream.Collectors;
 final class Replaced {
     final Meeting meeting;
 
-    private final Model before;
-    private final Model incoming;
-    private final Incoming terms;
-    private final Predicate<String> named;
+    final boolean isMerge;
+    final Model before;
+    final Model incoming;
 
-    /**
-     * @param before with its columns renamed
-     * @param named the keys that meet their edits
-     */
-    Replaced(Model before, Model incoming, Predicate<String> named, long base, Incoming.Way way) {
+    /** The keys that meet their edits. */
+    final Predicate<String> named;
+
+    /** The {@link Auditor} sets it at the commit. */
+    boolean isRepeat;
+
+    private final Incoming terms;
+    private final Sizes sizes;
+
+    /** What the reply says of the file, and how many merges were put into it. */
+    record Sizes(long rows, long previousRows, long merges) {}
+
+    /** @param before with its columns renamed */
+    Replaced(Ask ask, Model before, Model incoming, Sizes sizes, long base, Incoming.Way way) {
+        this.isMerge = ask.isMerge();
+        this.sizes = sizes;
         this.before = before;
         this.incoming = incoming;
-        this.named = named;
+        this.named = ask.named();
         terms = new Incoming(incoming.columns(), incoming.file()::get, base, way);
         meeting = new Meeting(before.edited(), terms, named);
     }
 
+    boolean beginsTenure() {
+        return !isMerge && !isRepeat;
+    }
+
+    /** A file that only later merges make the table's may count as one, or not. */
+    void checkRepeat(boolean isOne, boolean renames) {
+        boolean repeats = !isMerge
+                && !renames
+                && terms.way() instanceof Incoming.Upload
+                && before.hasShapeOf(incoming)
+                && before.file().equals(incoming.file())
+                && before.erased().isEmpty()
+                && !meeting.endsAnEdit();
+        assertThat(isOne == repeats || (repeats && sizes.merges() > 0))
+                .as("%s as a repeat, of %s", isOne, this)
+                .isTrue();
+        isRepeat = isOne;
+    }
+
     Model result() {
-        Map<String, Edited> edited = new TreeMap<>(meeting.edits());
+        Map<String, Edited> edited = new TreeMap<>(beginsTenure() ? meeting.edits() : meeting.editsAndEnded());
         // A restore brings back erased rows as they were, and a merge leaves those of the keys that it doesn't name.
         incoming.erased()
                 .forEach((key, row) -> edited.computeIfPresent(key, (_, held) -> held.madeOver(row, terms.base())));
@@ -61,10 +90,10 @@ final class Replaced {
     }
 
     void check(UploadResult result) {
-        assertThat(List.of(result.created(), result.rows(), result.previousRows()))
-                .as("created, rows and previous rows")
-                .isEqualTo(List.of(
-                        !before.exists(), incoming.size().rows(), before.size().rows()));
+        assertThat(List.of(
+                        result.created(), result.rows(), result.previousRows(), result.rebasedMerges(), result.base()))
+                .as("created, rows, previous rows, merges and base")
+                .isEqualTo(List.of(!before.exists(), sizes.rows(), sizes.previousRows(), sizes.merges(), terms.base()));
         if (result.changes() != null) {
             assertThat(result.changes())
                     .as("against the previous file")

@@ -38,8 +38,8 @@ final class Replies {
                 .filter(open -> open.upload() == result.upload())
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
-        assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
         if (ask.options().ruleOptions().mode() == RuleOptions.Mode.EDITS) {
+            assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
             assertThat(result.changes())
                     .as("the changes of %s", ask)
                     .isEqualTo(ledger.handEdited(ask, ledger.at(result.version())).changes);

@@ -95,10 +95,21 @@ final class Scene {
         play(DAY_MILLIS, new Settings.Sizes(100, 100, 1500, 8000, 3000, 3000, 20_000, 20), 50, script);
     }
 
+    /** With a short history, and a way back that lasts ten times as long. */
+    static void withLateUndos(boolean isLarge, Consumer<Scene> script) {
+        play(SHORT_HISTORY_MILLIS, 10 * SHORT_HISTORY_MILLIS, isLarge ? TINY : Settings.Sizes.DEFAULT, 8, script);
+    }
+
     private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
+        play(historyMillis, historyMillis, sizes, rowsPerChunk, script);
+    }
+
+    private static void play(
+            long historyMillis, long undoMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
         Settings settings = new Settings(
                 7,
                 historyMillis,
+                undoMillis,
                 DAY_MILLIS,
                 DAY_MILLIS,
                 3,
@@ -210,9 +221,12 @@ final class Scene {
     }
 
     long undo(UploadResult upload) {
+        return undone(upload).version();
+    }
+
+    UploadResult undone(UploadResult upload) {
         Ask ask = auditor.ask(ledger, new Intent.Restore(upload.version() - 1, upload.version(), false, true));
-        return call(engine -> engine.builder().uploads().undo(TABLE, ask.caller, upload.upload()))
-                .version();
+        return call(engine -> engine.builder().uploads().undo(TABLE, ask.caller, upload.upload()));
     }
 
     UploadResult replace(String query, String... lines) {

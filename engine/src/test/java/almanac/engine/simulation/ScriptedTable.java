@@ -2,9 +2,11 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 
+import almanac.engine.catalog.Horizon;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Role;
 import almanac.engine.history.Reads;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
@@ -63,7 +65,16 @@ final class ScriptedTable implements RuleCase.Table {
 
     @Override
     public void waitHours(int hours) {
-        scene.passHours(hours);
+        for (int hour = 0; hour < hours; hour++) {
+            // A builder that hears of the time only after its pause would set it back by an hour, as the next cleaner.
+            scene.cluster.within(
+                    10_000,
+                    "the builders know the time",
+                    () -> scene.cluster.with(Role.BUILD).stream()
+                            .allMatch(builder -> builder.engine.node().catalog().revision()
+                                    >= scene.cluster.pointers.generation(Horizon.FAMILY.key(""))));
+            scene.passHours(1);
+        }
         scene.outside.sleep(hours == 0 ? 0 : CLOCK_SLACK_MILLIS);
     }
 

@@ -15,14 +15,20 @@ final class Simulation {
     private boolean stopping;
     private int clientsAtWork;
 
-    private Simulation(Life outside, boolean hasFaults, boolean isDear, boolean isNightly, Map<String, Integer> tally) {
+    private Simulation(
+            Life outside,
+            boolean hasFaults,
+            boolean isDear,
+            boolean isNightly,
+            boolean hasFeeds,
+            Map<String, Integer> tally) {
         this.outside = outside;
         this.dice = outside.world.dice;
         this.cluster = new Cluster(outside, settings(dice, isNightly), dice.oneOf(3, 12, 1000));
         if (isDear) {
             cluster.objects.becomeBucket(cluster);
         }
-        this.work = new Workload(cluster, hasFaults, isNightly, tally);
+        this.work = new Workload(cluster, hasFaults, isNightly, hasFeeds, tally);
     }
 
     /** Returns the hash of the trace, and adds to the tally of what the clients met. One seed in eight has no faults, one in three a bucket, and one in five nightly files. */
@@ -33,15 +39,25 @@ final class Simulation {
     static long run(long seed, StoryKeys keys, Map<String, Integer> tally) {
         return World.run(seed, outside -> {
             outside.world.keys = keys;
-            new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 == 2, tally).play();
+            new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 == 2, false, tally).play();
         });
     }
 
     /** Such a story with one more client, which purges. Every other one has nightly files. */
     static void runWithPurges(long seed, Map<String, Integer> tally) {
         World.run(seed, outside -> {
-            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 2 == 1, tally);
+            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 2 == 1, false, tally);
             story.keepBusy(1, 1000, new Purger(story.work)::step);
+            story.play();
+        });
+    }
+
+    /** A story of several feeds into one table. Every fourth has purges too. */
+    static void runWithFeeds(long seed, Map<String, Integer> tally) {
+        World.run(seed, outside -> {
+            Simulation story = new Simulation(outside, seed % 2 != 0, seed % 3 == 0, seed % 5 < 2, true, tally);
+            story.keepBusy(2, 200, new Uploader(story.work)::step);
+            story.keepBusy(seed / 2 % 4 == 0 ? 1 : 0, 3000, new Purger(story.work)::step);
             story.play();
         });
     }
@@ -60,6 +76,7 @@ final class Simulation {
         return new Settings(
                 dice.any(),
                 dice.oneOf(2000, 5000, 10_000),
+                dice.oneOf(2000, 2000, 15_000),
                 dice.oneOf(8000, 30_000, 86_400_000),
                 dice.oneOf(4000, 15_000),
                 dice.oneOf(0, 1, 3),
@@ -92,6 +109,7 @@ final class Simulation {
         new Aftermath(cluster, work.auditor).check();
         work.lastChecks.forEach(Runnable::run);
         work.client.tally.merge("differences", work.auditor.differences, Integer::sum);
+        work.auditor.met.forEach((what, count) -> work.client.tally.merge(what, count, Integer::sum));
         work.client.tally.merge("folds", work.auditor.folds, Integer::sum);
     }
 

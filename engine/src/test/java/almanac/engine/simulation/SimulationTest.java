@@ -54,6 +54,16 @@ class SimulationTest {
         }
     }
 
+    @Test
+    void promisesHoldWhereFeedsMeet() {
+        Map<String, Integer> tally = new TreeMap<>();
+        Seeds.fixed(0, 3).andFresh(2).play(seed -> Simulation.runWithFeeds(seed, tally));
+        if (!Seeds.areChosen()) {
+            assertThat(tally).as("what the clients met").containsKeys("merge over uploads", "replace over uploads");
+            assertThat(tally.get("repeats")).isPositive();
+        }
+    }
+
     /** Any change to the engine changes what a seed meets, so this plays on until the stories have reached all of it. */
     @Test
     void nightlyStoriesReachDifferencesFoldsAndFaultsInThem() {

@@ -91,8 +91,9 @@ final class Twin {
         cluster.outside.sleep(1000);
         cluster.within(
                 PATIENCE_MILLIS,
-                "no upload is open",
-                () -> cluster.pointers.names(Upload.FAMILY).isEmpty());
+                "only uploads in parts are open",
+                () -> cluster.pointers.names(Upload.FAMILY).stream()
+                        .allMatch(id -> cluster.pointers.get(Upload.FAMILY, id).resumable()));
     }
 
     private void passHours(int hours) {

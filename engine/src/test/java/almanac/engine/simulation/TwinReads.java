@@ -13,6 +13,7 @@ import almanac.engine.lookup.Lookups;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.Keys;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,9 @@ final class TwinReads {
     /** The last at which the table was there. */
     long version;
 
+    @Nullable
+    Tenure tenure;
+
     TwinReads(Twin twin, Dice dice, List<String> keys) {
         this.twin = twin;
         this.dice = dice;
@@ -60,6 +64,7 @@ final class TwinReads {
                         table.settings().policy()));
         if (described != null) {
             version = described.table().version();
+            tenure = described.table().lineage().tenure();
             tally(described.table().base());
             twin.cluster.with(Role.SERVE).forEach(this::lookUp);
         }

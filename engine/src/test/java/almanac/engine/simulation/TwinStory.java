@@ -14,6 +14,7 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.rule.Terms;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -40,7 +41,10 @@ final class TwinStory {
             new Operation(4, this::changeColumns),
             new Operation(2, this::rename),
             new Operation(3, this::shrink),
-            new Operation(10, this::merge),
+            new Operation(14, this::merge),
+            new Operation(8, this::repeat),
+            new Operation(10, this::commitOpenUpload),
+            new Operation(3, this::undoTenure),
             new Operation(6, this::returnExport),
             new Operation(8, this::undo),
             new Operation(4, this::restore),
@@ -61,6 +65,10 @@ final class TwinStory {
     private final List<TwinFile> files = new ArrayList<>();
     private final List<UploadResult> uploads = new ArrayList<>();
     private final List<Long> versionsAtWaits = new ArrayList<>();
+
+    /** Each commits an upload whose parts were sent some steps ago. */
+    private final List<Runnable> open = new ArrayList<>();
+
     private TwinFile table = TwinFile.EMPTY;
 
     TwinStory(Twin twin, Dice dice) {
@@ -109,6 +117,32 @@ final class TwinStory {
     private void replace() {
         TwinFile like = dice.oneOf(files.getLast(), files.getLast(), recent(files), table);
         send(changed(like.under(table.header())), "");
+    }
+
+    private void repeat() {
+        upload(
+                "replace",
+                files.getLast().under(table.header()),
+                option(0.2, "on_clash=file") + option(0.5, "duplicates=last"));
+    }
+
+    private void commitOpenUpload() {
+        if (!open.isEmpty()) {
+            open.remove(dice.below(open.size())).run();
+        }
+    }
+
+    /** Its upload's outcome may have expired. */
+    private void undoTenure() {
+        Tenure tenure = reads.tenure;
+        if (tenure != null && tenure.upload() != 0) {
+            while (dice.chance(0.5)) {
+                dice.<Runnable>oneOf(this::merge, this::merge, this::repeat).run();
+            }
+            commit(
+                    "late-undo of version " + tenure.version(),
+                    (engine, caller) -> engine.builder().uploads().undo(TABLE, caller, tenure.upload()));
+        }
     }
 
     private void changeColumns() {
@@ -161,7 +195,7 @@ final class TwinStory {
 
     private void undo() {
         if (!uploads.isEmpty()) {
-            UploadResult undone = dice.chance(0.9) ? uploads.getLast() : recent(uploads);
+            UploadResult undone = dice.chance(0.6) ? uploads.getLast() : recent(uploads);
             commit(
                     "undo of version " + undone.version(),
                     (engine, caller) -> engine.builder().uploads().undo(TABLE, caller, undone.upload()));
@@ -189,6 +223,10 @@ final class TwinStory {
     }
 
     private void passTime() {
+        while (!open.isEmpty()) {
+            commitOpenUpload();
+            reads.afterStep();
+        }
         twin.passTime();
         versionsAtWaits.addFirst(reads.version);
         if (versionsAtWaits.size() > Twin.STEPS_KEPT) {
@@ -308,6 +346,14 @@ final class TwinStory {
                 edit();
             }
         }
+        if (dice.chance(0.5) && open.size() < 3) {
+            open.add(() -> commitParts(upload, parts));
+        } else {
+            commitParts(upload, parts);
+        }
+    }
+
+    private void commitParts(long upload, int parts) {
         if (!commit(
                 "commit", (engine, caller) -> engine.builder().parts().commitAndWait(TABLE, caller, upload, parts))) {
             twin.write(
@@ -323,6 +369,12 @@ final class TwinStory {
         if (result != null) {
             twin.transcript.read("the changes against the previous file", result.changes());
             reads.report(result);
+            if (result.rebasedMerges() > 0) {
+                twin.client.tally.merge("merges in " + what.split(" ", -1)[0], 1, Integer::sum);
+            }
+            if (result.first() != null) {
+                twin.client.tally.merge("repeats", 1, Integer::sum);
+            }
             if (result.preview() == null) {
                 uploads.add(result);
             }
@@ -339,6 +391,8 @@ final class TwinStory {
                 result.previousRows(),
                 result.schema().columns(),
                 result.edits(),
+                result.rebasedMerges(),
+                result.first() != null,
                 result.withoutSamples().preview());
     }
 

@@ -41,11 +41,11 @@ final class Uploader {
 
     void step() {
         Ledger ledger = work.anyTable();
-        if (dice.chance(work.isNightly ? 0.05 : 0.2)) {
+        if (dice.chance(work.hasFeeds ? 0.02 : work.isNightly ? 0.05 : 0.2)) {
             restore(ledger);
             return;
         }
-        Intent.Replace replace = work.isNightly && dice.chance(0.85)
+        Intent.Replace replace = (work.isNightly || work.hasFeeds) && dice.chance(0.85)
                 ? new NightlyFiles(work).next(ledger)
                 : dice.chance(0.3)
                         ? work.anyMerge(ledger)
@@ -55,8 +55,10 @@ final class Uploader {
         if (result != null && dice.chance(0.5)) {
             checkReport(ask, result);
         }
-        if (result != null && ask.makesVersion(result) && dice.chance(0.25)) {
-            life.sleep(dice.spread(2000));
+        if (result != null
+                && ask.makesVersion(result)
+                && dice.chance(!work.hasFeeds ? 0.25 : ask.isMerge() || result.first() != null ? 0.04 : 0.7)) {
+            life.sleep(dice.spread(dice.oneOf(2000, 2000, 15_000)));
             undo(ledger, result);
         }
     }
@@ -195,7 +197,7 @@ final class Uploader {
                                 || !work.auditor.isRemembered(ask.binding)
                                 || (ask.isDryRun()
                                         ? ask.ledger.purgedStep > ask.binding.firstStep
-                                        : ask.ledger.mayHaveExpired(result.version() - 1)))
+                                        : ask.ledger.mayHaveLeftHistory(result.version() - 1)))
                         .as("%s for the report of %s", reply.refusal(), ask)
                         .isTrue();
                 return;

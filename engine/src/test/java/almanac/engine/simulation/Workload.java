@@ -35,22 +35,26 @@ final class Workload {
     /** Whether most uploads are {@link NightlyFiles}. */
     final boolean isNightly;
 
+    /** Whether those are mostly merges and repeats of one small table, which meet each other and settle its edits. */
+    final boolean hasFeeds;
+
     final int keys;
 
     private final Map<TableName, Ask> recentAsks = new HashMap<>();
     private int uniques;
 
-    Workload(Cluster cluster, boolean hasFaults, boolean isNightly, Map<String, Integer> tally) {
+    Workload(Cluster cluster, boolean hasFaults, boolean isNightly, boolean hasFeeds, Map<String, Integer> tally) {
         this.cluster = cluster;
         this.dice = cluster.world.dice;
         this.hasFaults = hasFaults;
         this.isNightly = isNightly;
+        this.hasFeeds = hasFeeds;
         auditor = new Auditor(cluster);
         replies = new Replies(auditor);
         client = new Client(cluster, tally);
         readers = new Readers(this);
-        keys = isNightly ? dice.oneOf(40, 80) : dice.oneOf(4, 4, 20, 20, 80, 160);
-        tables = IntStream.range(0, dice.oneOf(1, 2, 3))
+        keys = hasFeeds ? dice.oneOf(5, 12, 40) : isNightly ? dice.oneOf(40, 80) : dice.oneOf(4, 4, 20, 20, 80, 160);
+        tables = IntStream.range(0, hasFeeds ? 1 : dice.oneOf(1, 2, 3))
                 .mapToObj(index -> auditor.ledger(new TableName("acme", "t" + index)))
                 .toList();
     }
@@ -81,7 +85,9 @@ final class Workload {
 
     /** Few, so that an edit and a file often happen to agree. */
     String anyValue() {
-        return dice.oneOf("", "1", "2", "3", "é", "007", "a value that is longer than the others");
+        return hasFeeds
+                ? dice.oneOf("1", "2", "2", "3")
+                : dice.oneOf("", "1", "2", "3", "é", "007", "a value that is longer than the others");
     }
 
     long recentVersion(long latest) {

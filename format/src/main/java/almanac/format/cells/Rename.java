@@ -1,5 +1,7 @@
 package almanac.format.cells;
 
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,5 +19,13 @@ public record Rename(String from, String to) {
                 .filter(column -> Schema.indexOf(taken, column) >= 0 && Schema.indexOf(returning, column) < 0)
                 .forEach(column -> back.add(new Rename(column, column + " (added since)")));
         return back;
+    }
+
+    public void encode(Encoder out) {
+        out.text(from).text(to);
+    }
+
+    public static Rename decode(Decoder in) {
+        return new Rename(in.text(), in.text());
     }
 }

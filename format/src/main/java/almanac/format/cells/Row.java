@@ -33,6 +33,17 @@ public record Row(byte[][] cells) {
         }
     }
 
+    public byte[] encode() {
+        Encoder out = new Encoder((int) bytes() + cells.length + 8);
+        write(out);
+        return out.toBytes();
+    }
+
+    /** In other columns, each of which has its position in these among the sources. */
+    public Row moved(int[] sources) {
+        return new Row(Arrays.stream(sources).mapToObj(cell -> cells[cell]).toArray(byte[][]::new));
+    }
+
     public List<String> texts() {
         return Arrays.stream(cells).map(cell -> new String(cell, UTF_8)).toList();
     }

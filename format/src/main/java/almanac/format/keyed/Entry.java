@@ -53,9 +53,9 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
         return new Entry(patchVersion, presence, rowVersion, versions, patched);
     }
 
-    /** A deletion that follows this entry. The table's base is of {@code baseVersion}, so all that it notes is older. */
-    public Entry deleted(long deleteVersion, long baseVersion) {
-        long since = presence == Presence.ABSENT ? rowVersion : Math.max(rowVersion, baseVersion);
+    /** A deletion that follows this entry. A put or a clear up to {@code forgotten} may have left no entry. */
+    public Entry deleted(long deleteVersion, long forgotten) {
+        long since = presence == Presence.ABSENT ? rowVersion : Math.max(rowVersion, forgotten);
         return delete(deleteVersion, since, cells.length);
     }
 
@@ -108,6 +108,18 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
             filled[cell] = filled[cell] != null ? filled[cell] : row.cells()[cell];
         }
         return new Entry(version, presence, rowVersion, cellVersions, filled);
+    }
+
+    /** In other columns, each of which has its position in these among the sources. */
+    public Entry moved(int[] sources) {
+        long[] versions =
+                Arrays.stream(sources).mapToLong(cell -> cellVersions[cell]).toArray();
+        return new Entry(
+                version,
+                presence,
+                rowVersion,
+                versions,
+                new Row(cells).moved(sources).cells());
     }
 
     /** The value of a cell that is held. */

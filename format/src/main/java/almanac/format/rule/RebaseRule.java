@@ -185,6 +185,20 @@ public final class RebaseRule {
         return result != null && result.settled();
     }
 
+    /** Whether any place's edit ended other than by settling, be it with the value that it had. */
+    public boolean endsAnEdit() {
+        for (int place = Notes.ROW; changed != null && place < sources.length; place++) {
+            if (ends(place)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean ends(int place) {
+        return (place == Notes.ROW ? verdicts.row : verdicts.cells[place]) == Verdict.ENDS;
+    }
+
     public boolean isCounted() {
         return isRebased() || kept || clashed || isOverwritten() || isSettled();
     }

@@ -21,34 +21,45 @@ import org.jspecify.annotations.Nullable;
  * The part of a snapshot that edits leave alone: the columns, the last file, and what uploads have shown of the edits.
  *
  * @param version the commit that made this base
- * @param replacedAt the last upload, restore or drop; an upload with an older base conflicts
+ * @param replacedAt the last upload, restore or drop
  * @param past the bases before this one that history keeps, newest first
  * @param oldestVersion versions before this one lost their base
  */
-public record Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
+public record Base(
+        long version, long replacedAt, Content content, List<Past> past, long oldestVersion, Lineage lineage) {
     public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
     static final int FORMAT_VERSION = 4;
 
+    private static final int LINEAGE_TAG = 1;
+
     /** Of its {@link Tagged} fields, which include those of its content. */
-    private static final int LAST_TAG = 0;
+    private static final int LAST_TAG = LINEAGE_TAG;
+
+    /** The history keeps so many files that folds and merges have written anew. Every base lists them. */
+    private static final int MOST_PAST = 1000;
+
+    /** One whose lineage begins with it. */
+    public Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
+        this(version, replacedAt, content, past, oldestVersion, Lineage.unknown(version, replacedAt, content));
+    }
 
     /**
      * An earlier base: its first version, the uploads that own its objects, and the revision that ended it. The files that a
      * fold has replaced are listed in the same way, under the version of their base.
      *
+     * @param tenure the first version of its {@link Tenure}
      * @param beforeFold the file that held the base until that fold
      */
     public record Past(
+            long tenure,
             long version,
             List<Long> owners,
             long endRevision,
             @Nullable FileRef beforeFold) {
-        Past(long version, List<Long> owners, long endRevision) {
-            this(version, owners, endRevision, null);
-        }
 
         private void encode(Encoder out) {
             out.number(version)
+                    .number(version - tenure)
                     .list(owners, (owner, to) -> to.number(owner))
                     .number(endRevision)
                     .flag(beforeFold != null);
@@ -57,8 +68,14 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
             }
         }
 
-        private static Past decode(Decoder in) {
-            return new Past(in.number(), in.list(Decoder::number), in.number(), in.flag() ? FileRef.decode(in) : null);
+        private static Past decode(Decoder in, int format) {
+            long version = in.number();
+            return new Past(
+                    version - (format > 3 ? in.number() : 0),
+                    version,
+                    in.list(Decoder::number),
+                    in.number(),
+                    in.flag() ? FileRef.decode(in) : null);
         }
     }
 
@@ -130,10 +147,11 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
                 .orElse(0);
     }
 
-    /** Every file that it names. */
+    /** Every file that it names, but for those of its {@link Kept} versions. */
     public List<FileRef> files() {
         List<FileRef> files = new ArrayList<>(file().files());
         notes().forEach(run -> files.addAll(run.files()));
+        lineage.trail().runs().forEach(run -> files.addAll(run.files()));
         return files;
     }
 
@@ -150,25 +168,77 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
 
     /** The base of a table that is made empty at a version. */
     public Base create(long atVersion, Schema columns) {
-        return new Base(atVersion, replacedAt, Live.empty(columns), past, oldestFrom(atVersion));
+        return new Base(
+                atVersion,
+                replacedAt,
+                Live.empty(columns),
+                past,
+                oldestFrom(atVersion),
+                lineage.began(tenureAt(atVersion)));
     }
 
     /**
-     * The base after an upload, a restore or a drop. It remembers {@code keep} earlier ones. An empty base needs nothing
-     * kept, so it displaces none.
+     * The first base of the next {@link Tenure}, with the lineage of a drop. It remembers {@code keep} earlier tenures. An empty
+     * base needs nothing kept, so it displaces none.
      */
     public Base replace(long atVersion, long revision, Content next, int keep) {
         List<Past> earlier = new ArrayList<>(past);
         if (!file().files().isEmpty()) {
-            earlier.addFirst(new Past(version, owners(), revision));
+            earlier.addFirst(ended(revision, null));
         }
         long oldest = oldestFrom(atVersion);
-        while (earlier.stream().mapToLong(Past::version).distinct().count() > keep) {
+        while (earlier.stream().mapToLong(Past::tenure).distinct().count() > keep) {
+            long dropped = earlier.getLast().tenure();
+            earlier.removeIf(base -> base.tenure() == dropped);
+            oldest = Math.max(
+                    oldest, earlier.isEmpty() ? atVersion : earlier.getLast().tenure());
+        }
+        Lineage after = lineage.restored(tenureAt(atVersion)).keeping(List.of());
+        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest, after);
+    }
+
+    /** The base after a merge or a repeat, which displaces no tenure. Its lineage is still this one's. */
+    public Base carryOn(long atVersion, long revision, Live next, long expiredBefore) {
+        List<Past> earlier = pastSince(expiredBefore);
+        boolean isRewritten = !next.file().keyed().equals(file().keyed())
+                || !next.file().rowSet().equals(file().rowSet());
+        if (isRewritten && !owners().isEmpty()) {
+            earlier.addFirst(ended(revision, null));
+        }
+        long oldest = oldestVersion;
+        while (earlier.size() > MOST_PAST) {
             long dropped = earlier.getLast().version();
             earlier.removeIf(base -> base.version() == dropped);
-            oldest = earlier.isEmpty() ? atVersion : earlier.getLast().version();
+            oldest = Math.max(
+                    oldest, earlier.isEmpty() ? atVersion : earlier.getLast().version());
         }
-        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest);
+        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest, lineage);
+    }
+
+    public Base with(Lineage next) {
+        return new Base(version, replacedAt, content, past, oldestVersion, next);
+    }
+
+    /** For a copy that is only read. It names no trail, and keeps no versions. */
+    public Base withoutLineage() {
+        List<Past> folds =
+                past.stream().filter(earlier -> earlier.version() == version).toList();
+        return new Base(version, replacedAt, content, folds, oldestVersion);
+    }
+
+    private Tenure tenureAt(long atVersion) {
+        return Tenure.at(atVersion, List.of(), lineage.trail().merges());
+    }
+
+    private Past ended(long revision, @Nullable FileRef beforeFold) {
+        return new Past(lineage.tenure().version(), version, owners(), revision, beforeFold);
+    }
+
+    /** Those of earlier tenures stay, to be counted. */
+    private List<Past> pastSince(long expiredBefore) {
+        List<Past> earlier = new ArrayList<>(past);
+        earlier.removeIf(base -> base.tenure() == lineage.tenure().version() && base.endRevision() < expiredBefore);
+        return earlier;
     }
 
     /** A name's history begins with its first base, which after a recovery is not at version 1. */
@@ -176,14 +246,23 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         return version == 0 ? nextVersion : oldestVersion;
     }
 
-    /** The same rows with adjacent differences or notes merged. Unchanged unless all the inputs are still there. */
-    public Base compact(List<Run> inputs, Run output) {
+    /**
+     * The same rows with adjacent differences, notes or traces merged. Unchanged unless all the inputs are still there.
+     *
+     * @param needlessThrough the version up to which a merge of traces has left them out
+     */
+    public Base compact(List<Run> inputs, Run output, long needlessThrough) {
         if (!(content instanceof Live live)) {
             return this;
         }
         FileLayer file = file().withDifferences(Run.substitute(file().differences(), inputs, output));
         return new Base(
-                version, replacedAt, live.with(file, Run.substitute(notes(), inputs, output)), past, oldestVersion);
+                version,
+                replacedAt,
+                live.with(file, Run.substitute(notes(), inputs, output)),
+                past,
+                oldestVersion,
+                lineage.with(lineage.trail().compact(inputs, output, needlessThrough)));
     }
 
     /**
@@ -197,32 +276,35 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         if (!(content instanceof Live live) || file.equals(file())) {
             return this;
         }
-        List<Past> earlier = new ArrayList<>(past);
-        earlier.removeIf(folded -> folded.version() == version && folded.endRevision() < expiredBefore);
-        earlier.addFirst(new Past(version, owners(), revision, stored));
-        return new Base(version, replacedAt, live.with(file, live.notes()), List.copyOf(earlier), oldestVersion);
+        List<Past> earlier = pastSince(expiredBefore);
+        earlier.addFirst(ended(revision, stored));
+        return new Base(
+                version, replacedAt, live.with(file, live.notes()), List.copyOf(earlier), oldestVersion, lineage);
     }
 
-    /** The same base with files at other addresses. Notes move first, so that what copies need lies together. */
+    /** The same base with files at other addresses. Notes and the lineage move first, so that what copies need lies together. */
     public Base move(UnaryOperator<FileRef> noteFiles, UnaryOperator<FileRef> dataFiles) {
         if (!(content instanceof Live live)) {
             return this;
         }
         List<Run> notes = live.notes().stream().map(run -> run.map(noteFiles)).toList();
+        Lineage movedLineage = lineage.move(noteFiles);
         Live moved = live.with(live.file().map(dataFiles), notes);
-        return new Base(version, replacedAt, moved, past, oldestVersion);
+        return new Base(version, replacedAt, moved, past, oldestVersion, movedLineage);
     }
 
     public FileRef encode() {
         Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
-        new Tagged().encode(out);
+        new Tagged()
+                .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt, content), Lineage::encode)
+                .encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
             case Live live -> {
                 live.schema().encode(out.flag(true));
                 live.file().encode(out);
                 live.presumed().encode(out.list(live.notes(), Run::encode));
-                out.list(live.renames(), (rename, to) -> to.text(rename.from()).text(rename.to()));
+                out.list(live.renames(), Rename::encode);
                 out.number(live.uploadedMillis());
             }
         }
@@ -238,23 +320,18 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         Decoder in = new Decoder(file).expectFormat(format, "a base");
         long version = in.number();
         long replacedAt = in.number();
-        if (format > 3) {
-            Tagged.decode(in, LAST_TAG, "a base");
-        }
-        return new Base(
-                version,
-                replacedAt,
-                in.flag()
-                        ? new Live(
-                                Schema.decode(in),
-                                FileLayer.decode(in, format),
-                                in.list(Run::decode),
-                                Presumptions.decode(in),
-                                in.list(from -> new Rename(from.text(), from.text())),
-                                in.number())
-                        : new Dropped(in.bytes()),
-                in.list(Past::decode),
-                in.number());
+        Tagged tagged = format > 3 ? Tagged.decode(in, LAST_TAG, "a base") : new Tagged();
+        Content content = in.flag()
+                ? new Live(
+                        Schema.decode(in),
+                        FileLayer.decode(in, format),
+                        in.list(Run::decode),
+                        Presumptions.decode(in),
+                        in.list(Rename::decode),
+                        in.number())
+                : new Dropped(in.bytes());
+        Lineage lineage = tagged.get(LINEAGE_TAG, Lineage.unknown(version, replacedAt, content), Lineage::decode);
+        return new Base(version, replacedAt, content, in.list(from -> Past.decode(from, format)), in.number(), lineage);
     }
 
     private static Base decodeFormat1(Decoder in) {
@@ -266,10 +343,15 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
                 version,
                 replacedAt,
                 schema == null ? NONE.content() : Live.of(schema, file),
-                in.list(from -> new Past(
-                        from.number(),
-                        Stream.of(from.number()).filter(owner -> owner != 0).toList(),
-                        from.number())),
+                in.list(from -> {
+                    long began = from.number();
+                    return new Past(
+                            began,
+                            began,
+                            Stream.of(from.number()).filter(owner -> owner != 0).toList(),
+                            from.number(),
+                            null);
+                }),
                 in.number());
     }
 }

@@ -39,6 +39,15 @@ public record Table(Snapshot snapshot, Base base) {
         return snapshot.purgedThrough() == 0 || base.file().differences().isEmpty();
     }
 
+    public Lineage lineage() {
+        return base.lineage();
+    }
+
+    /** Of a put or a clear after this version, the key's entry or its trace tells. */
+    public long remembersEditsAfter() {
+        return Math.max(lineage().tenure().version(), snapshot.purgedThrough());
+    }
+
     public KeyHash hash() {
         return new KeyHash(snapshot.seed());
     }

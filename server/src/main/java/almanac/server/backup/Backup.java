@@ -269,7 +269,7 @@ public final class Backup {
 
     private SavedTable read(String name, Pointer pointer) {
         Snapshot snapshot = SavedTable.withoutHistory(Snapshot.decode(bytesOf(pointer.snapshot())));
-        Base base = Base.decode(bytesOf(snapshot.base()));
+        Base base = Base.decode(bytesOf(snapshot.base())).withoutLineage();
         FileRef baseFile = base.move(this::unpack, this::unpack).encode();
         return new SavedTable(name, snapshot.move(baseFile, this::unpack, this::unpack));
     }

@@ -20,7 +20,16 @@ public final class KnownSettings {
 
     public static final List<Setting> ALL = List.of(
             new Setting("history_seconds", UP_TO_TEN_YEARS, "86400", "How long a version stays in the history."),
-            new Setting("history_uploads", number(0, 1000), "3", "How many earlier uploads the history keeps."),
+            new Setting(
+                    "history_uploads",
+                    number(0, 1000),
+                    "3",
+                    "How many earlier files are kept. Merges and repeats don't count."),
+            new Setting(
+                    "undo_seconds",
+                    UP_TO_TEN_YEARS,
+                    "7 times `history_seconds`",
+                    "How long the version before a replace is kept, so that it can be undone."),
             new Setting("idempotency_seconds", UP_TO_TEN_YEARS, "86400", "How long a write's outcome is kept."),
             new Setting("upload_idle_seconds", UP_TO_TEN_YEARS, "86400", "When an idle upload in parts is aborted."),
             new Setting("default_copies", number(1, 1000), "3", "How many copies a new table gets."),

@@ -4,6 +4,7 @@ import static almanac.server.http.Reply.fields;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
@@ -13,6 +14,7 @@ import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import io.vertx.core.http.HttpMethod;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -69,6 +71,21 @@ final class TableRoutes {
             reply.put("rows", found.rows());
             reply.put("oldest_version", found.oldestVersion());
             reply.put("oldest_version_after_upload", found.oldestAfterUpload());
+            reply.put("kept_versions", found.kept());
+            Tenure tenure = found.undoable();
+            reply.put(
+                    "undoable",
+                    tenure == null
+                            ? null
+                            : fields(
+                                    "upload",
+                                    Ids.text(tenure.upload()),
+                                    "version",
+                                    tenure.version(),
+                                    "time",
+                                    Instant.ofEpochMilli(tenure.wallMillis()).toString(),
+                                    "created",
+                                    tenure.created()));
             reply.put("replaced_at", found.table().base().replacedAt());
             long uploaded = found.table().base().uploadedMillis();
             reply.put(

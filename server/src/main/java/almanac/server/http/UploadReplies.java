@@ -48,6 +48,12 @@ final class UploadReplies {
                             "first",
                             skipped.first().stream().map(UploadReplies::line).toList()));
         }
+        Long first = result.first();
+        reply.put("repeat", first != null);
+        if (first != null && first != 0) {
+            reply.put("first", Ids.text(first));
+        }
+        reply.put("rebased_merges", result.rebasedMerges());
         reply.put("rebased_edits", result.edits().rebased());
         reply.put("kept_edits", result.edits().kept());
         reply.put("overwritten_edits", result.edits().overwritten());

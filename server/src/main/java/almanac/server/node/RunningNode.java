@@ -260,6 +260,7 @@ public final class RunningNode implements AutoCloseable {
         return new Settings(
                 ByteBuffer.wrap(Sha256.of("key hash " + cluster.secret())).getLong(),
                 1000 * cluster.setting("history_seconds", DAY_SECONDS),
+                1000 * cluster.setting("undo_seconds", 7 * cluster.setting("history_seconds", DAY_SECONDS)),
                 1000 * cluster.setting("idempotency_seconds", DAY_SECONDS),
                 1000 * cluster.setting("upload_idle_seconds", DAY_SECONDS),
                 (int) cluster.setting("history_uploads", 3),

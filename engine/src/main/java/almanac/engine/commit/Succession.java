@@ -1,0 +1,59 @@
+package almanac.engine.commit;
+
+import almanac.engine.catalog.Horizon;
+import almanac.engine.history.History;
+import almanac.engine.node.Node;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
+import almanac.engine.rebase.Merged;
+import almanac.engine.rebase.Prepared;
+import almanac.format.keyed.Run;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Kept;
+import almanac.format.snapshot.Lineage;
+import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Gives an upload's base its place in the table's {@link Lineage}. */
+record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
+    Base baseWith(Base.Live content) {
+        Table table = work.table();
+        long version = draft.nextVersion();
+        Lineage was = table.lineage();
+        Merged merged = work.replacement().merged();
+        List<Run> traces = Stream.concat(
+                        Stream.ofNullable(merged).map(Merged::traces), work.rebased().endings().traces().stream())
+                .toList();
+        if (merged != null && !table.exists()) {
+            return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
+        }
+        if (merged != null || work.isRepeat()) {
+            long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+            return table.base()
+                    .carryOn(version, draft.revision(), content, expiredBefore)
+                    .with(merged != null ? was.merged(version, traces) : was.repeated(version, traces));
+        }
+        Lineage next = upload.plan() instanceof UploadPlan.Restore
+                ? was.restored(tenure(version, 0))
+                : was.replaced(tenure(version, 0));
+        Stream<Kept> ended = table.exists() ? Stream.of(Kept.of(table, draft.revision())) : Stream.empty();
+        return draft.nextBase(content)
+                .with(next.keeping(Stream.concat(ended, history.kept(table).stream())
+                        .limit(node.settings().pastUploads())
+                        .toList()));
+    }
+
+    private Tenure tenure(long version, int ownMerges) {
+        Table table = work.table();
+        return new Tenure(
+                version,
+                upload.id(),
+                draft.revision(),
+                node.scheduler().wallMillis(),
+                !table.exists(),
+                work.replacement().renames(),
+                table.lineage().trail().merges() + ownMerges);
+    }
+}

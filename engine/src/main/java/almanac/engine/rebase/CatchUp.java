@@ -1,0 +1,52 @@
+package almanac.engine.rebase;
+
+import almanac.engine.core.TableName;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.node.Node;
+import almanac.format.snapshot.Table;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an upload's work past the merges and edits that were committed meanwhile. Its cost follows those, and not the upload. Tasks only. */
+public final class CatchUp {
+    private final Node node;
+    private final TableName name;
+    private final @Nullable Supplier<ObjectWriter> objects;
+    private final long packBytes;
+
+    private CatchUp(Node node, TableName name, @Nullable Supplier<ObjectWriter> objects, long packBytes) {
+        this.node = node;
+        this.name = name;
+        this.objects = objects;
+        this.packBytes = packBytes;
+    }
+
+    public static CatchUp ofBuilder(Node node, TableName name, Supplier<ObjectWriter> objects) {
+        return new CatchUp(node, name, objects, Long.MAX_VALUE);
+    }
+
+    /** Its output goes into the pack. Past {@code packBytes} it throws {@link TooWideException}. */
+    public static CatchUp ofCommitter(Node node, TableName name, long packBytes) {
+        return new CatchUp(node, name, null, packBytes);
+    }
+
+    /** Throws the upload's refusal if the edits give cause for one. The table must not {@linkplain Prepared#isOutdatedBy outdate} it. */
+    public Prepared to(Table table, Prepared was) {
+        Replacement replacement = fileAt(table, was);
+        Rebaser rebaser = new Rebaser(node, name, replacement, objects, packBytes);
+        Rebased soFar = hasLaterUploads(table, was) ? rebaser.pastMerges(was, table) : was.rebased();
+        return new Prepared(table, replacement, rebaser.advance(table, soFar));
+    }
+
+    /** Its file alone. */
+    public Replacement fileAt(Table table, Prepared was) {
+        return hasLaterUploads(table, was)
+                ? node.damage()
+                        .explaining(name, () -> new LaterMerges(node, name, was, table, objects).reckon(packBytes))
+                : was.replacement();
+    }
+
+    private static boolean hasLaterUploads(Table table, Prepared was) {
+        return table.base().replacedAt() > was.mergedThrough();
+    }
+}

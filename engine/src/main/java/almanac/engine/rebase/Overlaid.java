@@ -1,0 +1,21 @@
+package almanac.engine.rebase;
+
+import almanac.format.keyed.Run;
+import java.util.List;
+
+/**
+ * What {@link LaterMerges} have put into a {@link Replacement}.
+ *
+ * @param through the version up to which they are in, or 0
+ * @param rows how many more its file has for them
+ * @param differences how many of its newest runs of that kind are theirs. So for {@code carried} and {@code notes}
+ * @param revived for an undo, the later edits that repeats have settled, in the table's columns
+ */
+public record Overlaid(long through, long rows, int differences, int carried, int notes, List<Run> revived) {
+    public static final Overlaid NONE = new Overlaid(0, 0, 0, 0, 0, List.of());
+
+    /** The runs beneath so many of theirs. */
+    static List<Run> beneath(List<Run> runs, int theirs) {
+        return runs.subList(0, runs.size() - theirs);
+    }
+}

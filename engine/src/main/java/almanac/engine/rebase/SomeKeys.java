@@ -1,0 +1,57 @@
+package almanac.engine.rebase;
+
+import almanac.engine.core.TableName;
+import almanac.engine.history.Traces;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.SliceReader;
+import almanac.format.cells.Key;
+import almanac.format.keyed.KeyBatch;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
+import almanac.format.keyed.Values;
+import almanac.format.rule.Trace;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keys of one slice of a table, in order, and what any files have of them. Tasks only. */
+record SomeKeys(Node node, TableName name, Table table, SliceReader reader, Lane lane, Slice slice, List<Key> list) {
+    /** Those at the positions that pass. */
+    SomeKeys where(IntPredicate test) {
+        List<Key> some = node.compute(() ->
+                IntStream.range(0, list.size()).filter(test).mapToObj(list::get).toList());
+        return new SomeKeys(node, name, table, reader, lane, slice, some);
+    }
+
+    Values find(List<Layer> layers) {
+        return layers.isEmpty() || list.isEmpty() ? new Values() : reader.find(layers, slice, KeyBatch.of(list));
+    }
+
+    /** For each key its stored cells, or null. The list may be changed. */
+    List<byte @Nullable []> rowsIn(FileLayer file) {
+        Values keyed = find(file.layers());
+        Value[] values = node.compute(
+                () -> IntStream.range(0, list.size()).mapToObj(keyed::get).toArray(Value[]::new));
+        FileRows.Source source = new FileRows.Source(name, table.snapshot().seed(), file);
+        for (int from = 0; from < values.length; ) {
+            from = node.fileRows().fillFirst(source, list, values, from, lane);
+        }
+        List<byte @Nullable []> rows = new ArrayList<>(values.length);
+        for (Value value : values) {
+            rows.add(value == null ? null : value.cellsOver(null));
+        }
+        return rows;
+    }
+
+    /** Each has all that came after that version, and may have more. */
+    List<Trace> tracesAfter(long version) {
+        return Traces.of(node, reader, table.lineage().trail().after(version), slice, list);
+    }
+}

@@ -1,0 +1,195 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Engine;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Role;
+import almanac.engine.port.Body;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
+import almanac.reference.Seeds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Dense histories of a few keys on a calm cluster, in which merges, replaces, repeats, undos and edits overlap at every step of
+ * their work. The {@link Auditor} checks each commit against the model, and this checks the replies and the held edits.
+ */
+class FeedHistoriesTest {
+    private static final int KEYS = 4;
+
+    @Test
+    void uploadsThatOverlapFollowTheModel() {
+        Map<String, Integer> met = new TreeMap<>();
+        List<Consumer<Consumer<Scene>>> stages =
+                List.of(Scene::small, Scene::aged, Scene::largeForADay, Scene::nightly);
+        Seeds.fixed(0, 7)
+                .andFresh(4)
+                .play(seed -> stages.get((int) (seed % 4)).accept(scene -> {
+                    new Feeds(scene, new Dice(seed), seed % 2 == 0 ? 0 : 120).play();
+                    scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                }));
+        if (Seeds.areChosen()) {
+            System.out.println("The feeds met " + met);
+        } else {
+            assertThat(met).containsKeys("merge over uploads", "replace over uploads", "undo over uploads");
+        }
+    }
+
+    private static final class Feeds {
+        final Scene scene;
+        final Dice dice;
+        final ScriptedTable table;
+        final Replies replies;
+
+        /** Rows that never change, so that a file is stored as a difference. */
+        final int stillRows;
+
+        final List<UploadResult> uploads = new ArrayList<>();
+        UploadResult lastNewFile;
+
+        Feeds(Scene scene, Dice dice, int stillRows) {
+            this.scene = scene;
+            this.dice = dice;
+            this.stillRows = stillRows;
+            table = new ScriptedTable(scene);
+            replies = new Replies(scene.auditor);
+        }
+
+        void play() {
+            replace(1);
+            table.setSettleHours(0);
+            for (int step = 0; step < 50; step++) {
+                IntStream.range(0, dice.oneOf(1, 1, 2, 4))
+                        .mapToObj(_ -> scene.outside.spawn(() -> {
+                            scene.outside.sleep(dice.spread(60));
+                            write();
+                            return true;
+                        }))
+                        .toList()
+                        .forEach(scene.outside::await);
+                table.held(false);
+                if (dice.chance(0.04)) {
+                    scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 1500);
+                }
+            }
+        }
+
+        private void write() {
+            switch (dice.below(16)) {
+                case 0 -> replace(0.5);
+                case 1, 2, 3 -> replace(0);
+                case 4, 5, 6, 7 -> merge();
+                case 8 ->
+                    undo(
+                            dice.chance(0.7)
+                                    ? lastNewFile
+                                    : uploads.get(uploads.size() - (int) dice.spread(uploads.size() + 1L)));
+                default -> edit();
+            }
+        }
+
+        private void edit() {
+            String key = "k" + dice.below(KEYS);
+            Edit.Op op = dice.oneOf(
+                    Edit.Op.PUT,
+                    Edit.Op.PUT,
+                    Edit.Op.PATCH,
+                    Edit.Op.PATCH,
+                    Edit.Op.PATCH,
+                    Edit.Op.DELETE,
+                    Edit.Op.CLEAR);
+            String[] cells = switch (op) {
+                case PUT -> new String[] {"a=" + anyValue(), "b=" + anyValue()};
+                case PATCH -> new String[] {dice.oneOf("a=", "b=") + anyValue()};
+                default -> new String[0];
+            };
+            Ask ask = scene.edit(TABLE, op, key, cells);
+            unlessRefused(ask, () -> scene.send(ask));
+        }
+
+        private void replace(double change) {
+            List<String> lines = new ArrayList<>(List.of("id,a,b"));
+            IntStream.range(0, stillRows).forEach(row -> lines.add("still" + row + ("," + "x".repeat(20)).repeat(2)));
+            for (int index = 0; index < KEYS; index++) {
+                Map<String, String> row = dice.chance(change)
+                        ? anyRow("k" + index)
+                        : scene.ledger.now().file().get("k" + index);
+                if (row != null) {
+                    lines.add("k" + index + "," + row.get("a") + "," + row.get("b"));
+                }
+            }
+            upload(anyOptions(), lines);
+        }
+
+        private void merge() {
+            List<String> lines = new ArrayList<>(List.of("id,a,b,gone"));
+            IntStream.range(0, KEYS)
+                    .filter(_ -> dice.chance(0.3))
+                    .mapToObj(index -> "k" + index)
+                    .forEach(key -> {
+                        Map<String, String> row = anyRow(key);
+                        lines.add(key + (row == null ? ",,,1" : "," + row.get("a") + "," + row.get("b") + ",0"));
+                    });
+            upload(anyOptions() + "&mode=merge&delete_column=gone", lines);
+        }
+
+        private void upload(String query, List<String> lines) {
+            Ask ask = scene.upload(TABLE, query, lines.toArray(String[]::new));
+            Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, dice.oneOf(0, 30), false);
+            commit(ask, engine -> Scene.replace(engine, ask, body));
+        }
+
+        private void undo(UploadResult upload) {
+            Ask ask = scene.auditor.ask(
+                    scene.ledger, new Intent.Restore(upload.version() - 1, upload.version(), false, true));
+            commit(ask, engine -> engine.builder().uploads().undo(TABLE, ask.caller, upload.upload()));
+        }
+
+        private void commit(Ask ask, Function<Engine, UploadResult> request) {
+            unlessRefused(ask, () -> {
+                UploadResult result = scene.outside.await(
+                        dice.among(scene.cluster.with(Role.BUILD)).serve(request));
+                replies.uploaded(ask, result);
+                uploads.add(result);
+                lastNewFile = ask.isMerge() || result.first() != null ? lastNewFile : result;
+            });
+        }
+
+        private void unlessRefused(Ask ask, Runnable write) {
+            try {
+                write.run();
+            } catch (AlmanacException e) {
+                replies.checkJustified(ask, e.code());
+            }
+        }
+
+        private String anyOptions() {
+            long recent = Math.max(0, scene.ledger.now().version() - dice.below(6));
+            return "allow_empty=true"
+                    + (dice.chance(0.75)
+                            ? ""
+                            : dice.oneOf(
+                                    "&on_clash=file", "&overwrite_edits=true", "&on_conflict=rebase&base=" + recent));
+        }
+
+        /** Often the table's, so that the file agrees with its edits. Null for none. */
+        private Map<String, String> anyRow(String key) {
+            return dice.chance(0.5)
+                    ? scene.ledger.now().rows().get(key)
+                    : dice.chance(0.2) ? null : Map.of("a", anyValue(), "b", anyValue());
+        }
+
+        private String anyValue() {
+            return dice.oneOf("1", "1", "2", "3");
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges beside other uploads and purges, and undos that come late. */
+class FeedsTest {
+    private static final String MERGE = "mode=merge";
+    private static final String WIDE = "x".repeat(40);
+
+    @Test
+    void replaceTakesInAllThatLaterMergesNamed() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "changed,old", "same,old", "removed,old");
+            Scene.OpenUpload replace = scene.open(
+                    "rename=a:b", "id,b", "changed,file", "same,file", "removed,file", "absent,file", "own,file");
+            scene.replace(MERGE + "&delete_column=gone", "id,a,gone", "changed,merged,0", "removed,,1");
+            scene.replace(MERGE + "&delete_column=gone", "id,a,gone", "same,old,0", "absent,,1");
+
+            UploadResult result = replace.finish();
+
+            assertThat(scene.rows()).containsExactly("changed,merged", "own,file", "same,old");
+            assertThat(List.of(result.rebasedMerges(), result.rows(), result.previousRows()))
+                    .containsExactly(2L, 5L, 3L);
+        });
+    }
+
+    @Test
+    void guardSetsAReplaceAgainstTheFileAtItsBaseThoughThatHasExpired() {
+        Scene.nightly(scene -> {
+            scene.replace("", file(200, WIDE));
+            Scene.OpenUpload cut = scene.open("", file(99, "new"));
+            Scene.OpenUpload whole = scene.open("", file(150, "new"));
+            scene.replace(MERGE, file(600, "merged"));
+            scene.outside.sleep(3 * Scene.SHORT_HISTORY_MILLIS);
+
+            assertRefused(ErrorCode.TOO_FEW_ROWS, cut::finish);
+            assertThat(whole.finish().previousRows()).isEqualTo(200);
+            assertThat(scene.rows()).hasSize(600);
+        });
+    }
+
+    @Test
+    void uploadsWhoseColumnsNoLongerFitAreRefused() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,1");
+            Scene.OpenUpload wider = scene.open("allow_schema_change=true", "id,a,b", "k,2,2");
+            scene.replace(MERGE, "id,a", "k,3");
+            assertRefused(ErrorCode.CONFLICT, wider::finish);
+
+            Scene.OpenUpload narrow = scene.open(MERGE, "id,a", "k,4");
+            UploadResult widened = scene.replace("allow_schema_change=true", "id,a,b", "k,5,5");
+            assertRefused(ErrorCode.SCHEMA_MISMATCH, narrow::finish);
+
+            scene.replace(MERGE, "id,a,b", "k,6,6");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(widened));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "merge", "undo", "purge"})
+    void largeWorkEndsThoughMergesNeverPause(String work) {
+        Scene.aged(scene -> {
+            scene.replace("", file(1000, WIDE));
+            UploadResult last = scene.replace("", file(1000, "y" + WIDE));
+            scene.delete("k7");
+            CompletableFuture<Boolean> done = new CompletableFuture<>();
+            List<CompletableFuture<String>> feeds = Stream.of("one", "two", "three")
+                    .map(key -> scene.outside.spawn(() -> {
+                        int count = 0;
+                        while (!done.isDone()) {
+                            assertThat(count).as("merges while it waits").isLessThan(100);
+                            scene.replace(MERGE, "id,a", key + "," + ++count);
+                        }
+                        return key + "," + count;
+                    }))
+                    .toList();
+            scene.outside.sleep(200);
+
+            switch (work) {
+                case "replace" ->
+                    assertThat(scene.replace("", file(1000, "z" + WIDE)).rebasedMerges())
+                            .isPositive();
+                case "merge" -> scene.replace(MERGE, file(1000, "z" + WIDE));
+                case "undo" -> assertThat(scene.undone(last).rebasedMerges()).isPositive();
+                default -> purge(scene);
+            }
+
+            done.complete(true);
+            for (CompletableFuture<String> feed : feeds) {
+                // An undo refuses the merge that it overtakes.
+                String row = scene.outside.await(work.equals("undo") ? feed.exceptionally(_ -> "k0," + WIDE) : feed);
+                assertThat(scene.rows()).contains(row).hasSize(1002);
+            }
+        });
+    }
+
+    @Test
+    void mergeThatOutlastsAPurgeKeepsItsHistoryAndBringsNoRowBack() {
+        Scene.aged(scene -> {
+            scene.replace("", file(300, WIDE));
+            Network.Hold index = scene.network.holdRequests(Scene.starting("Index-rows"));
+            CompletableFuture<UploadResult> merge =
+                    scene.outside.spawn(() -> scene.replace(MERGE, file(200, "y" + WIDE)));
+            scene.cluster.within(5000, "the merge has written the file anew", () -> index.count() > 0);
+            index.stop();
+            long deleted = scene.delete("k299");
+            purge(scene);
+
+            index.release();
+
+            UploadResult merged = scene.outside.await(merge);
+            assertThat(merged.base()).isEqualTo(deleted);
+            scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "k299"));
+            assertThat(scene.rows()).hasSize(299);
+            scene.replace("", file(300, "z"));
+            scene.outside.sleep(100_000);
+            assertThat(Scene.lines(scene.outside.await(scene.export(merged.version(), 0))))
+                    .contains("k0,y" + WIDE);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fridaysFileIsUndoneOnMonday(boolean isLarge) {
+        Scene.withLateUndos(isLarge, scene -> {
+            scene.replace("", file(6, "right"));
+            new ScriptedTable(scene).setSettleHours(0);
+            Stream.of("k0", "k1", "k2", "k3").forEach(key -> scene.patch(key, "a=early"));
+            UploadResult wrong = scene.replace("", file(6, "wrong"));
+            scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "k1"));
+            scene.patch("k2", "a=wrong");
+            scene.replace("", file(6, "wrong"));
+            UploadResult repeat = scene.replace("", file(6, "wrong"));
+            scene.replace(MERGE + "&on_clash=file", "id,a", "k3,merged");
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            IntStream.range(0, 10).forEach(_ -> scene.replace(MERGE, "id,a", "k4,merged"));
+            LastingDeletionsTest.ageAndMerge(scene);
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.machines.forEach(Machine::start);
+            scene.outside.sleep(2000);
+
+            assertThatThrownBy(() -> scene.undo(repeat))
+                    .isInstanceOfSatisfying(
+                            AlmanacException.class,
+                            e -> assertThat(e.problem().details()).containsEntry("first", Ids.text(wrong.upload())));
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.outside.await(scene.export(wrong.version(), 0)));
+            assertThat(scene.undone(wrong).rebasedMerges()).isEqualTo(11);
+
+            assertThat(scene.rows())
+                    .startsWith("k0,early", "k1,right", "k2,wrong", "k3,merged", "k4,merged", "k5,right");
+            scene.outside.sleep(scene.cluster.settings.undoMillis());
+            scene.settle();
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.restore(wrong.version() - 1));
+        });
+    }
+
+    @Test
+    void trailForgetsTheKeysThatNoUploadCanAskFor() {
+        Scene.large(scene -> {
+            scene.replace("", file(3, "1"));
+            scene.replace(MERGE, file(200, "2"));
+            scene.replace(MERGE, "id,a", "k0,3");
+            scene.outside.sleep(3 * Scene.SHORT_HISTORY_MILLIS);
+
+            IntStream.range(0, 4).forEach(_ -> scene.replace(MERGE, "id,a", "k0,4"));
+            scene.outside.sleep(1000);
+
+            Table table = scene.call(engine -> engine.tables().describe(TABLE)).table();
+            assertThat(table.lineage().trail().runs())
+                    .isNotEmpty()
+                    .allMatch(run -> run.inserts().rows() == 1);
+        });
+    }
+
+    private static void purge(Scene scene) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("admin", "purge")));
+    }
+}

@@ -1,0 +1,61 @@
+package almanac.engine.simulation;
+
+import almanac.format.snapshot.Commit;
+import almanac.reference.Edited;
+import almanac.reference.LateUndo;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What was committed after an upload's base, and what the documented rules make of it. */
+record Meanwhile(List<Ledger.Step> steps) {
+    boolean hasRivalOf(Ask ask) {
+        Predicate<Replaced> isRival = upload -> switch (ask.intent) {
+            case Intent.Restore restore -> !restore.isUndo() || upload.beginsTenure();
+            default -> !ask.isMerge() && !upload.isMerge;
+        };
+        return steps.stream().anyMatch(step -> step.kind() == Commit.Kind.DROP || step.kind() == Commit.Kind.RESTORE)
+                || uploads().anyMatch(isRival);
+    }
+
+    long merges() {
+        return uploads().filter(upload -> upload.isMerge).count();
+    }
+
+    /** A file with the merges put into it, in their order. */
+    Model into(Model incoming, Map<String, String> renames) {
+        Map<String, Map<String, String>> file = new TreeMap<>(incoming.file());
+        Map<String, Map<String, String>> erased = new TreeMap<>(incoming.erased());
+        uploads().filter(upload -> upload.isMerge).forEach(merge -> {
+            file.keySet().removeIf(merge.named);
+            erased.keySet().removeIf(merge.named);
+            merge.incoming.file().forEach((key, row) -> {
+                if (merge.named.test(key)) {
+                    file.put(key, Edited.not(row).renamed(renames).row());
+                }
+            });
+        });
+        return new Model(
+                0, incoming.key(), incoming.columns(), file, file, incoming.endsLines(), incoming.edited(), 0, erased);
+    }
+
+    LateUndo undo(long undone, Model earlier, Model now, Map<String, String> renames) {
+
+        List<LateUndo.Later> later = uploads()
+                .map(upload -> new LateUndo.Later(
+                                upload.isMerge ? upload.named : null, upload.before.edited(), upload.meeting.edits())
+                        .renamed(renames))
+                .toList();
+        return new LateUndo(undone, earlier.edited(), later, now.edited());
+    }
+
+    private Stream<Replaced> uploads() {
+        return steps.stream()
+                .map(Ledger.Step::replaced)
+                .filter(Objects::nonNull)
+                .distinct();
+    }
+}

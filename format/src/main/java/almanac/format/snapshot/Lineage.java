@@ -1,0 +1,90 @@
+package almanac.format.snapshot;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Rename;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * How a table's file came to be, as far as an upload that is under way or an undo must know.
+ *
+ * @param restoredAt the last restore, undo or drop
+ * @param wholeAt the last of those or the last replace, be it a repeat
+ * @param purges how many there have been, since a purge makes no version
+ * @param purgedAt the version at the last of them
+ * @param kept newest first. Some may have expired
+ */
+public record Lineage(
+        long restoredAt, long wholeAt, long purges, long purgedAt, Tenure tenure, Trail trail, List<Kept> kept) {
+    /** Of a base that tells nothing of it. No upload from before that base can be committed onto it. */
+    static Lineage unknown(long version, long replacedAt, Base.Content content) {
+        List<Rename> renames = content instanceof Base.Live live ? live.renames() : List.of();
+        return new Lineage(
+                replacedAt, replacedAt, 0, 0, Tenure.at(version, renames, 0), new Trail(List.of(), 0, 0), List.of());
+    }
+
+    /** After the making of a table. */
+    public Lineage began(Tenure next) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept);
+    }
+
+    /** After a replace that is no repeat. */
+    public Lineage replaced(Tenure next) {
+        return began(next).repeated(next.version(), List.of());
+    }
+
+    /** After a restore, an undo or a drop. */
+    public Lineage restored(Tenure next) {
+        return new Lineage(next.version(), next.version(), purges, purgedAt, tenure, trail, kept).began(next);
+    }
+
+    public Lineage repeated(long version, List<Run> traces) {
+        return new Lineage(restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept);
+    }
+
+    public Lineage merged(long version, List<Run> traces) {
+        return with(trail.and(traces, version, 1));
+    }
+
+    public Lineage purged(long version) {
+        return new Lineage(restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of());
+    }
+
+    /** Those that ended at a revision or later. */
+    public List<Kept> keptSince(long revision) {
+        return kept.stream().filter(each -> each.endRevision() >= revision).toList();
+    }
+
+    public Lineage keeping(List<Kept> versions) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions);
+    }
+
+    Lineage with(Trail next) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept);
+    }
+
+    Lineage move(UnaryOperator<FileRef> move) {
+        return with(trail.map(move))
+                .keeping(kept.stream().map(each -> each.move(move)).toList());
+    }
+
+    void encode(Encoder out) {
+        tenure.encode(out.number(restoredAt).number(wholeAt).number(purges).number(purgedAt));
+        trail.encode(out);
+        out.list(kept, Kept::encode);
+    }
+
+    static Lineage decode(Decoder in) {
+        return new Lineage(
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                Tenure.decode(in),
+                Trail.decode(in),
+                in.list(Kept::decode));
+    }
+}

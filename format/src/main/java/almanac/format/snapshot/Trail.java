@@ -1,0 +1,54 @@
+package almanac.format.snapshot;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
+import almanac.format.rule.Trace;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What the merges and repeats of a {@link Tenure} have done, as a {@link Trace} for each key. It needs no rows: a key that a
+ * merge has named has that merge's row in the last file. Copies never read it.
+ *
+ * @param runs oldest first. A key's traces in them add up
+ * @param merges how many the table has ever had
+ * @param forgottenThrough the traces up to this version may be gone
+ */
+public record Trail(List<Run> runs, long merges, long forgottenThrough) {
+    /** The runs that have traces of later versions. */
+    public List<Run> after(long version) {
+        return runs.stream().filter(run -> run.newest() > version).toList();
+    }
+
+    /** Their traces were written before that version was known, and take it from their run. */
+    Trail and(List<Run> fresh, long version, int moreMerges) {
+        Stream<Run> stamped =
+                fresh.stream().filter(run -> !run.isEmpty()).map(run -> new Run(run.inserts(), run.deletes(), version));
+        return new Trail(Stream.concat(runs.stream(), stamped).toList(), merges + moreMerges, forgottenThrough);
+    }
+
+    /** Unchanged unless all the inputs are still there. */
+    Trail compact(List<Run> inputs, Run output, long needlessThrough) {
+        List<Run> next = Run.substitute(runs, inputs, output);
+        return next.equals(runs) ? this : new Trail(next, merges, forgottenThrough).forget(needlessThrough);
+    }
+
+    Trail forget(long through) {
+        return new Trail(after(through), merges, Math.max(forgottenThrough, through));
+    }
+
+    Trail map(UnaryOperator<FileRef> move) {
+        return new Trail(runs.stream().map(run -> run.map(move)).toList(), merges, forgottenThrough);
+    }
+
+    void encode(Encoder out) {
+        out.list(runs, Run::encode).number(merges).number(forgottenThrough);
+    }
+
+    static Trail decode(Decoder in) {
+        return new Trail(in.list(Run::decode), in.number(), in.number());
+    }
+}
