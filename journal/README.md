@@ -30,6 +30,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Differences: a replace that costs what it changes](differences.md)
 - [Folds: rewriting a file in the background](folds.md)
 - [Merges, and exports that come back as edits](merges.md)
+- [Merges beside other uploads, and late undos](feeds.md)
 - [An upload in many small parts](small-parts.md)
 - [Reruns: one key and one outcome for all runs of a command](reruns.md)
 - [The storm: one swap for a small upload, and heaps that are touched first](small-uploads.md)
@@ -101,6 +102,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Checking it
 
 - [The seeded simulation](simulation.md)
+- [Twins](twins.md)
 - [Bugs that the simulation and its tests found](bugs.md)
 - [The black-box checker](checker.md)
 - [One reference model for the rule for earlier edits](reference-model.md)

@@ -113,6 +113,19 @@ export function history() {
     assert.match(await page.getByRole("dialog").innerText(), /which has 3 rows, where this one has 4/);
   });
 
+  it("undoes the first sending of a file that came again, and keeps a later merge", async () => {
+    await openTable();
+    for (let night = 0; night < 2; night++)
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "wrong"));
+    await cluster.call("POST", `${table}/merge`, "host,team,tier\nweb-2,core,merged\n");
+    await tab("History");
+    await button("Undo version 3").click();
+    await see("Version 3 only repeated the file that version 2 brought.");
+    await button("Undo it").click();
+    await see("Undone, as version 5");
+    assert.deepEqual(await storedRows(), ["web-1,core,gold", "web-2,core,merged", "web-3,search,bronze"]);
+  });
+
   it("counts the rows that a restore and an undo brought back", async () => {
     await openTable();
     await cluster.call("DELETE", `${table}/rows/web-2`);

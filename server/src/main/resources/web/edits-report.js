@@ -32,7 +32,12 @@ export function editCounts(result) {
     });
   if (result.rebased_merges > 0)
     items.push(
-      element("li", {}, badge(count(result.rebased_merges, "merge"), "info"), " came meanwhile, and went into the file"),
+      element(
+        "li",
+        {},
+        badge(count(result.rebased_merges, "merge"), "info"),
+        " came meanwhile, and went into the file",
+      ),
     );
   return items.length > 0 && element("ul", { class: "fates", "aria-label": "Edited rows" }, items);
 }

@@ -26,7 +26,7 @@ final class SoakBenchmark extends UnderLoad {
             names = "--retention",
             paramLabel = "SECONDS",
             converter = Count.Positive.class,
-            description = "Sets history_seconds and idempotency_seconds. Default: ${DEFAULT-VALUE}.")
+            description = "Sets history_seconds, undo_seconds and idempotency_seconds. Default: ${DEFAULT-VALUE}.")
     int retentionSeconds = 120;
 
     @Option(
@@ -46,6 +46,7 @@ final class SoakBenchmark extends UnderLoad {
     Dataset.Shape plan() {
         require(load.durationSeconds >= 4 * load.windowSeconds, "--duration must be at least four windows");
         cluster.settings.putIfAbsent("history_seconds", Integer.toString(retentionSeconds));
+        cluster.settings.putIfAbsent("undo_seconds", Integer.toString(retentionSeconds));
         cluster.settings.putIfAbsent("idempotency_seconds", Integer.toString(retentionSeconds));
         return super.plan();
     }

@@ -65,6 +65,7 @@ class RetryMatrixTest {
         MERGE,
         UNDO_AND_MERGE,
         REPLACE,
+        REPEAT,
         RESTORE_AND_EDIT,
         DROP;
 
@@ -80,6 +81,7 @@ class RetryMatrixTest {
                     MERGE.applyTo(table);
                 }
                 case REPLACE -> table.replace(rows);
+                case REPEAT -> table.replace(Csv.of(SECOND));
                 case RESTORE_AND_EDIT -> {
                     table.restore(1);
                     EDIT.applyTo(table);
@@ -121,6 +123,7 @@ class RetryMatrixTest {
         }
     }
 
+    private static final String SECOND = "sku,note\nk1,second\nk2,second\n";
     private static final AtomicInteger TABLES = new AtomicInteger();
 
     private final SharedCluster cluster;
@@ -171,8 +174,7 @@ class RetryMatrixTest {
         URI otherNode = cluster.nodes().config().node("serve-2").url();
         Table table = colleague.table("matrix", "t" + TABLES.incrementAndGet());
         table.replace(Csv.of("sku,note\nk1,first\nk2,first\n"));
-        String upload =
-                table.replace(Csv.of("sku,note\nk1,second\nk2,second\n")).upload();
+        String upload = table.replace(Csv.of(SECOND)).upload();
         if (test.shape() == Shape.LAST_FILE) {
             assertThat(test.sender().send(firstNode, new Target(table, upload, "last-night")))
                     .isEqualTo(new Told.Committed(3));
@@ -221,7 +223,8 @@ class RetryMatrixTest {
         if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
                 || meetsMerge
-                || (isMerge && test.change() == Change.REPLACE)) {
+                || (isMerge && test.change() == Change.REPLACE)
+                || (test.change() == Change.REPEAT && (isMerge || test.name().startsWith("undo")))) {
             assertThat(outcome).isEqualTo(new Told.Committed(before.version() + 1));
         } else if (hadBase) {
             assertThat(outcome).isEqualTo(new Told.Refused("conflict"));

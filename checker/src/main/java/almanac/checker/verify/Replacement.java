@@ -80,10 +80,12 @@ final class Replacement {
                 && upload.renames().isEmpty()
                 && !meeting.endsAnEdit()
                 && model.digest(merge.file()).equals(model.digest(model.file(merge.before())));
-        boolean isCalledRepeat = write.result().path("repeat").asBoolean(repeats);
+        boolean isCalledRepeat = write.result().path("repeat").asBoolean(false);
         report.check(
                 Promise.UPLOAD_COUNTS,
-                isCalledRepeat == repeats || repeats && !merge.laterMerges().isEmpty(),
+                !write.result().has("repeat")
+                        || isCalledRepeat == repeats
+                        || repeats && !merge.laterMerges().isEmpty(),
                 () -> "Expected repeat=" + repeats + ": " + write);
         return merge.isMerge() ? Model.Kind.MERGE : isCalledRepeat ? Model.Kind.REPEAT : Model.Kind.REPLACE;
     }

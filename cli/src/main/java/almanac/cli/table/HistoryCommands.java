@@ -106,7 +106,7 @@ public final class HistoryCommands {
                 index = "1",
                 paramLabel = "UPLOAD",
                 description =
-                        "The upload's id, which `history` shows. `table show` has the last new file's as `undoable`.")
+                        "The upload's id, which `history` shows. `status TABLE` has the last new file's as `undoable`.")
         String upload = "";
 
         @Mixin

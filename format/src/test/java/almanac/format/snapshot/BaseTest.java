@@ -3,10 +3,16 @@ package almanac.format.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Address;
+import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.rule.Trace;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class BaseTest {
@@ -28,5 +34,24 @@ class BaseTest {
 
         assertThat(base.oldestVersion()).isEqualTo(1);
         assertThat(base.replace(version + 1, 0, DATA, 3).oldestVersion()).isEqualTo(version - 2);
+    }
+
+    @Test
+    void lineageIsStoredAndABackupLeavesItsFilesOut() {
+        RunBuffer traces = new RunBuffer();
+        traces.add(Key.of(new KeyHash(1), new byte[] {'k'}), Trace.NAMED);
+        Base first = Base.NONE.replace(1, 10, DATA, 3);
+        Kept kept = Kept.of(new Table(Snapshot.none(1).numbered(1), first), 20);
+        Lineage lineage = first.lineage()
+                .replaced(new Tenure(2, 77, 20, 1000, false, List.of(new Rename("a", "b")), 0))
+                .merged(3, List.of(traces.toRun()))
+                .keeping(List.of(kept));
+        UnaryOperator<FileRef> place = file -> file.at(new Address.Packed(5, 6, 7));
+        Base base = first.replace(2, 20, DATA, 3).with(lineage).move(place, place);
+
+        assertThat(Base.decode(base.encode().inlineBytes())).isEqualTo(base);
+        assertThat(base.files()).hasSize(base.file().files().size() + 1);
+        assertThat(base.withoutLineage().files()).isEqualTo(base.file().files());
+        assertThat(base.withoutLineage().lineage().kept()).isEmpty();
     }
 }

@@ -1,0 +1,64 @@
+# Merges beside other uploads, and late undos
+
+Written by a model.
+
+## The problem
+
+A merge of one row failed an open 8 GB replace at its commit, and two feeds with different keys refused each other 19 times in 40. Every merge also took one
+of the history's three places. Friday's wrong file could not be undone on Monday, nor at all once a schedule had sent it again.
+These are one problem: an upload must learn what happened to each key since its base, long after the versions are gone.
+
+## What is stored
+
+A **tenure** is the versions from one new file to the next. Merges and repeats carry it on. Its **trail** has a trace for each key: the last merge
+that named it, and the edits that merges and repeats ended.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How to find later merges | Runs in the base, compacted by tiers | Walking the history: 86,400 commits a day, and gone by Monday. The differences: they lack rows that changed nothing, and a fold erases them |
+| What a trace holds | Versions only. Within a tenure, a named key has its last merge's row in the last file, and an edit that a repeat settled has the file's value | The rows: a second copy of a table that is fed by merges, and one more place to erase |
+| A trace's version, which its builder can't know | The committer stamps the run, and compaction writes it into each trace | The committer rewriting a merge's keys while edits wait |
+| Where ended edits go | The trail. Traces add up, and a held edit outranks one, so a round never has to take one back | The entries: lookups read those. The notes: the rule would have to know about undos |
+| The version before a new file | A snapshot of its own, named by the base, and moved out of old segments with the table | A pin: it would keep every shared segment for a week, seven times the history's disk. Its files listed in the base: four times the bytes in every merge |
+| What a guard compares with | Five numbers in the upload's record | The base's version in the history, which a slow upload outlasts |
+
+## Catching up
+
+The plain way is to start again whenever the file has moved. A large upload would then never end beside a busy feed. Holding merges back for a turn would
+need a lease and a timer. Instead an upload catches up with merges as it does with edits: in rounds, of which the committer does the last. `LaterMerges` brings the file up to date.
+Then the keys that changed are taken out of the counts as they were, and met again as they are.
+
+- A merge is built again after a replace, a purge or a fold. Its cost follows its own rows.
+- A replace may hold the numbers of the present rows. So while one is open, no merge writes the row files anew, as no fold does.
+- A purge rewrites the whole file and can't catch up. Merges wait while its claim lives. One that has outlasted a purge writes under a new owner, since the cleaner erases by owner.
+- Such a merge takes the purge's version as its base, but not with `overwrite_edits` or `on_clash=file`. That would end edits which were made after its file was cut.
+- `added`, `changed` and `removed` of a replace are against the file at its commit. Those against its base would need rows that may have expired.
+
+## What an undo means
+
+It takes back what its upload did, and leaves what merges did.
+
+1. A later edit that a repeat settled is held again, since the file that had its value goes. If a merge has named the key, that merge's row stays instead.
+2. An earlier edit comes back, unless a merge ended it, or a later edit took its place.
+3. Those that come back meet the merges' rows as one merge under the default options.
+
+Replaying every later commit over the old file would be exact in one more case: the wrong file agrees with an edit, and a merge then settles that. It needs every version, or a shadow table whose
+rows no copy has. Here that edit stays settled, as the table has shown it since the merge.
+
+A repeat must be one however it is stored. A digest of the rows would cost every upload something for each row. `Sameness` instead compares only a whole file that has
+as many rows as the last, and stops at the first that differs. A file that lacks rows which a purge erased is no repeat.
+
+## Wrong guesses
+
+- That a row which a replace marks as repeated equals the row file's. It equals the row as the differences had it *then*. A merge that removed it afterwards
+  broke the count of a difference, in 3 of the first 40 stories with feeds. `Repeats.allowForMerges` now takes such rows out.
+- That the simulation would reach repeats. With the count of ended edits left out, so that every unchanged file was a repeat, 48 stories and 24 twins passed. The worked histories failed.
+  `FeedHistoriesTest` was written then: 80 of its seeds commit about 1,100 repeats, 800 uploads over other uploads, and 290 undos over them.
+
+## What it costs
+
+- The store keeps three earlier files of each table for a week. The small ones are copied with their table every six hours.
+- The trail counts toward no quota. It has the distinct keys that merges named in a day, or in a week while the tenure's upload can be undone. It is pruned only when it is compacted, so a table that goes quiet keeps it.
+- Merges expire no version, up to 1,000 rewritten files in the history. Without a bound, a base would grow with each.
+
+Tests that changed: those that undid a repeat, or used repeats or merges to push a version out of the history or to refuse an upload, now send a file that differs or use another refusal.
