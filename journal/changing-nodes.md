@@ -1,5 +1,7 @@
 # Adding and removing nodes
 
+This was the design of 0.2.0. [The members are now in the map](members.md).
+
 Nodes read cluster.json only at their start, so the smallest design was to edit the file and restart every node. The
 alternatives were reasoned about; the mixed one was built. Pointer nodes have since come to
 [change without a restart](planned-changes.md).

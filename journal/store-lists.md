@@ -1,5 +1,7 @@
 # Changing the list of stores
 
+This was the design of 0.2.0. [The members are now in the map](members.md).
+
 ## The problem
 
 Adding a second store node destroyed a table. With two nodes a majority is both, so one node counts as a whole listing. But a

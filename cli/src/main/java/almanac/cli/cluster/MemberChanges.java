@@ -75,7 +75,7 @@ public final class MemberChanges implements AutoCloseable {
 
     /** The file comes first, so that an interrupted command leaves no member that nothing can start. */
     static ClusterConfig enter(ClusterConfig file, NodeConfig node, ClusterCalls calls) throws IOException {
-        ClusterConfig next = file.with(node);
+        ClusterConfig next = file.plus(node);
         next.write();
         try {
             calls.request(new Requests.Add(node.entry()));

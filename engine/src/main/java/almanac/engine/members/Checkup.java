@@ -15,8 +15,15 @@ public record Checkup(int runningUploads, @Nullable Store store) {
      * @param hasRoom for uploads
      * @param backlog how many objects it knows that it lacks
      * @param waitingFor the peers that it has yet to reconcile with since its start
+     * @param cutOffFrom the peers that it can't copy from now
      */
-    public record Store(boolean hasRoom, long freeBytes, long usedBytes, long backlog, List<String> waitingFor) {}
+    public record Store(
+            boolean hasRoom,
+            long freeBytes,
+            long usedBytes,
+            long backlog,
+            List<String> waitingFor,
+            List<String> cutOffFrom) {}
 
     @JsonTypeName("checkup")
     record Ask() implements Call<Checkup> {

@@ -154,6 +154,10 @@ record StorePlan(Membership membership, Survey survey) {
                         .forEach(peer -> obstacles.add(
                                 "%1$s has restarted, and can't copy from %2$s, which doesn't answer. Get that to answer. If it is gone for good, run `almanac cluster remove --lost %2$s`, which can lose saved writes if the disk of %1$s was lost meanwhile."
                                         .formatted(id, peer)));
+                store.cutOffFrom().stream()
+                        .filter(survey::isUp)
+                        .forEach(peer -> obstacles.add(id + " can't copy from " + peer
+                                + ", which runs. Mend the link between their store ports."));
                 if (!store.hasRoom() && store.backlog() > 0 && wanted.contains(id)) {
                     obstacles.add(
                             "%1$s has no room for its share of the store, and lacks %2$d objects or more. Give it more room, add a store node, or run `almanac cluster remove %1$s`."

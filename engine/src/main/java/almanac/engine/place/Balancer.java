@@ -14,6 +14,7 @@ import almanac.engine.copy.Traffic;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.PointerStore;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class Balancer {
     /** What a plan depends on, but for the tables' sizes. */
     private record Grounds(
             long placements,
-            @Nullable Restarting restarting,
+            PointerStore.Condition restarting,
             List<String> usable,
             List<Server> servers,
             Map<String, Long> traffic) {}
@@ -91,7 +92,7 @@ public final class Balancer {
         Map<String, Long> traffic = traffic(usable);
         Grounds grounds = new Grounds(
                 node.catalog().placements().changes(),
-                node.catalog().get(Restarting.FAMILY, ""),
+                node.catalog().read(Restarting.FAMILY, "").unchanged(),
                 usable,
                 node.members().with(Role.SERVE).stream()
                         .map(id -> new Server(
@@ -139,13 +140,15 @@ public final class Balancer {
                                 () -> move(
                                         requireNonNull(
                                                 records.get(moves.get(index).getKey())),
-                                        moves.get(index).getValue())));
+                                        moves.get(index).getValue(),
+                                        grounds)));
     }
 
-    private void move(Versioned<Placement> record, List<String> holders) {
+    /** A copy that was spare may be needed once a rolling restart has gone on to the next node. */
+    private void move(Versioned<Placement> record, List<String> holders, Grounds grounds) {
         Placement was = record.get();
         if (!losesACopy(was.holders(), holders) || haveCaughtUp(TableName.parse(record.name()), holders)) {
-            node.catalog().swap(new Transaction().replace(record, was.heldBy(holders)));
+            node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, was.heldBy(holders)));
         }
     }
 

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Member;
 import almanac.engine.core.Role;
 import almanac.engine.members.Checkup;
 import almanac.engine.members.Enrolment;
 import almanac.engine.members.Policy;
 import almanac.engine.members.Reconciler;
-import almanac.engine.members.Requests;
 import almanac.engine.node.Node;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
@@ -89,7 +89,13 @@ final class Fleet {
                 () -> new Checkup(
                         0,
                         machine.role == Role.STORE
-                                ? new Checkup.Store(!full.contains(machine.id), 1000, 100, 0, List.of())
+                                ? new Checkup.Store(
+                                        !full.contains(machine.id),
+                                        1000,
+                                        100,
+                                        0,
+                                        List.of(),
+                                        stores.cutOff.contains(machine.id) ? List.of() : List.copyOf(stores.cutOff))
                                 : null));
         if (machine.role == Role.STORE) {
             stores.started(machine);
@@ -114,9 +120,9 @@ final class Fleet {
         machine.start();
     }
 
-    void request(Requests.Request request) {
+    <R> R request(Call<R> request) {
         String asked = running().getFirst();
-        scene.call(engine -> engine.node().await(engine.node().calls().send(asked, request, 10_000)));
+        return scene.call(engine -> engine.node().await(engine.node().calls().send(asked, request, 10_000)));
     }
 
     void crash(String... ids) {

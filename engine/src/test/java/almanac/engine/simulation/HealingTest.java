@@ -9,6 +9,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.members.Policy;
+import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -53,6 +54,19 @@ class HealingTest {
             fleet.term++;
 
             awaitVoters(fleet, 2, 3, 5);
+        });
+    }
+
+    @Test
+    void changeThatACutLinkHoldsUpSaysSo() {
+        play(STANDARD, FOUR_OF_EACH, (_, fleet) -> {
+            fleet.stores.cutOff.add("store-4");
+            fleet.request(new Requests.Remove("store-4", false, false));
+            fleet.pass(LONG_MILLIS);
+
+            assertThat(fleet.membership().isLeaving("store-4")).isTrue();
+            assertThat(fleet.request(new Reconciler.AskOutlook()).waits())
+                    .anyMatch(wait -> wait.needsPerson() && wait.text().contains("can't copy from store-4"));
         });
     }
 

@@ -145,7 +145,7 @@ public record ClusterConfig(
                 folder, Stream.concat(under(members).nodes.stream(), seeds).toList(), settings, members);
     }
 
-    public ClusterConfig with(NodeConfig added) {
+    public ClusterConfig plus(NodeConfig added) {
         return new ClusterConfig(
                 folder, Stream.concat(nodes.stream(), Stream.of(added)).toList(), settings, membership);
     }

@@ -23,11 +23,7 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         List<String> outages = outages();
         List<String> reasons = new ArrayList<>(outages);
         nodes.cluster().nodes().forEach(node -> flawOf(node).ifPresent(reasons::add));
-        // A drain is the operator's wish, and no flaw.
-        waits.stream()
-                .filter(wait ->
-                        wait.needsPerson() || List.of(Wait.VOTERS, Wait.STORES).contains(wait.subject()))
-                .forEach(wait -> reasons.add(wait.text()));
+        waits.forEach(wait -> reasons.add(wait.text()));
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("verdict", !outages.isEmpty() ? "down" : reasons.isEmpty() ? "ok" : "degraded");
         status.put("reasons", reasons);

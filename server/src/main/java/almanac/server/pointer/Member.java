@@ -2,7 +2,6 @@ package almanac.server.pointer;
 
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.AlmanacException;
-import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.FirstMembership;
@@ -20,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +105,7 @@ final class Member implements AutoCloseable {
                 this::run, contacts::all, calls, RaftSettings.of(cluster).electionMillis());
         this.progress = new ProgressWatch(RaftSettings.of(cluster));
         this.state = new State(
-                Voters.of(idsOf(cluster.voters())),
+                Voters.of(Voters.namesOf(cluster.voters())),
                 Phase.BUSY,
                 random.nextLong(),
                 Position.NONE,
@@ -297,7 +295,7 @@ final class Member implements AutoCloseable {
             own = disk.load().orElse(NOTHING);
             ownMembers = Membership.of(own.map());
         }
-        Voters electors = electorsOf(own);
+        Voters electors = Voters.ofColdStart(own, ownMembers, contacts.given());
         if (ownMembers != null) {
             contacts.lookUp(electors.all(), ownMembers);
         }
@@ -315,38 +313,6 @@ final class Member implements AutoCloseable {
         } else {
             note("waiting for a leader or a cold start");
         }
-    }
-
-    /** A cold start from this log waits for {@linkplain Voters#all all} of these, and the {@linkplain Voters#certain certain} ones vote. */
-    private Voters electorsOf(Image log) {
-        ClusterConfig known = contacts.given();
-        Voters voters = log.voters();
-        if (log.position().equals(Position.FORMATTED)) {
-            voters = Voters.of(known.policy()
-                    .firstVoters(known.with(Role.POINTER).stream()
-                            .map(NodeConfig::member)
-                            .toList()));
-        } else if (voters.equals(Voters.UNKNOWN)) {
-            // Up to release 0.2.0, every pointer node voted.
-            voters = Voters.of(idsOf(known.voters()));
-        }
-        if (voters.all().size() > 1) {
-            return voters;
-        }
-        if (ownMembers != null
-                && ownMembers.voters().size() > 1
-                && ownMembers.voters().containsAll(voters.now())) {
-            return Voters.of(ownMembers.voters());
-        }
-        // No other voter can tell a sole one that its disk is from before the group grew, so it waits for the spares
-        // too.
-        Membership members = known.membership();
-        Stream<String> spares = idsOf(known.with(Role.POINTER)).stream()
-                .filter(id -> members == null
-                        || members.find(id).stream().allMatch(spare -> spare.state() == Membership.State.STAYING));
-        return new Voters(
-                voters.now(),
-                Stream.concat(voters.now().stream(), spares).distinct().sorted().toList());
     }
 
     /** A founder's disk may fail at any step, even once Ratis runs, so every try sends it to the back of the queue. */
@@ -547,10 +513,6 @@ final class Member implements AutoCloseable {
 
     private RaftPeer peer(String id) {
         return Admission.peer(id, known(id).host() + ":" + known(id).raftPort());
-    }
-
-    private static List<String> idsOf(List<NodeConfig> members) {
-        return members.stream().map(NodeConfig::id).sorted().toList();
     }
 
     private State busy(long ticket) {

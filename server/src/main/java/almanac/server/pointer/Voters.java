@@ -1,13 +1,18 @@
 package almanac.server.pointer;
 
+import almanac.engine.catalog.Membership;
+import almanac.engine.core.Role;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The voters at some point of a log, sorted. Both lists are empty where that isn't known.
@@ -29,6 +34,39 @@ record Voters(List<String> now, List<String> before) {
 
     static List<String> idsOf(Collection<RaftPeer> peers) {
         return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    }
+
+    /** A cold start from this log waits for {@linkplain #all all} of these, and the {@linkplain #certain certain} ones vote. */
+    static Voters ofColdStart(Image log, @Nullable Membership inLog, ClusterConfig known) {
+        Voters voters = log.voters();
+        if (log.position().equals(Position.FORMATTED)) {
+            voters = of(known.policy()
+                    .firstVoters(known.with(Role.POINTER).stream()
+                            .map(NodeConfig::member)
+                            .toList()));
+        } else if (voters.equals(UNKNOWN)) {
+            // Up to release 0.2.0, every pointer node voted.
+            voters = of(namesOf(known.voters()));
+        }
+        if (voters.all().size() > 1) {
+            return voters;
+        }
+        if (inLog != null && inLog.voters().size() > 1 && inLog.voters().containsAll(voters.now())) {
+            return of(inLog.voters());
+        }
+        // No other voter can tell a sole one that its disk is from before the group grew, so it waits for the spares
+        // too.
+        Membership members = known.membership();
+        Stream<String> spares = namesOf(known.with(Role.POINTER)).stream()
+                .filter(id -> members == null
+                        || members.find(id).stream().allMatch(spare -> spare.state() == Membership.State.STAYING));
+        return new Voters(
+                voters.now(),
+                Stream.concat(voters.now().stream(), spares).distinct().sorted().toList());
+    }
+
+    static List<String> namesOf(List<NodeConfig> nodes) {
+        return nodes.stream().map(NodeConfig::id).sorted().toList();
     }
 
     static Voters read(Decoder in) {

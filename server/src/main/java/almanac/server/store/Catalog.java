@@ -67,6 +67,11 @@ final class Catalog {
 
     synchronized @Nullable Stored remove(String name) {
         recentlyDeleted.put(name, true);
+        return removeStray(name);
+    }
+
+    /** For an object that lives on elsewhere, and may belong here again under the next list. */
+    synchronized @Nullable Stored removeStray(String name) {
         inNameOrder.remove(name);
         return forget(byName.remove(name));
     }

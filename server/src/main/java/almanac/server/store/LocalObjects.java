@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -163,6 +164,11 @@ final class LocalObjects implements AutoCloseable {
         List<Stored> removed =
                 names.stream().map(catalog::remove).filter(Objects::nonNull).toList();
         removed.forEach(this::free);
+        freeDeadLogs();
+    }
+
+    void dropStray(String name) throws IOException {
+        Optional.ofNullable(catalog.removeStray(name)).ifPresent(this::free);
         freeDeadLogs();
     }
 

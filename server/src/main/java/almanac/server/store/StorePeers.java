@@ -2,6 +2,7 @@ package almanac.server.store;
 
 import almanac.engine.port.StoreEpoch;
 import almanac.server.config.ClusterConfig;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -64,6 +65,13 @@ final class StorePeers {
 
     synchronized void reconcileAnew() {
         followers().filter(each -> sharesAList(placement(), each.peerId())).forEach(PeerFollower::startOver);
+    }
+
+    /** Unless the list has changed. A pass under the next list begins only after this, so it can't count on the object. */
+    synchronized void dropUnder(Placement judge, LocalObjects objects, String stray) throws IOException {
+        if (placement().listNumber() == judge.listNumber()) {
+            objects.dropStray(stray);
+        }
     }
 
     Placement placement() {

@@ -100,7 +100,7 @@ public final class StoreService implements AutoCloseable {
                 peers::repairLag);
         prompt = new LaneServer(Lane.PROMPT, served, network);
         bulk = new LaneServer(Lane.BULK, served, network);
-        upkeep = new Upkeep(objects, reads, copies, peers::placement, node.id(), repairs);
+        upkeep = new Upkeep(objects, reads, copies, peers, node.id(), repairs);
     }
 
     /**
@@ -178,7 +178,8 @@ public final class StoreService implements AutoCloseable {
                 objects.space().freeBytes(),
                 objects.bytes(),
                 lacking(),
-                peers(PeerFollower::isNeeded));
+                peers(PeerFollower::isNeeded),
+                peers(PeerFollower::isCutOff));
     }
 
     private long lacking() {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 
 /** A store node's slow chores. Each blocks, and is run again and again by one thread. */
 final class Upkeep {
@@ -20,23 +19,17 @@ final class Upkeep {
     private final LocalObjects objects;
     private final LocalReads reads;
     private final PeerCopies copies;
-    private final Supplier<Placement> placement;
+    private final StorePeers peers;
     private final String self;
     private final Line line;
     private Set<LogFile> sparseBefore = Set.of();
     private long rounds;
 
-    Upkeep(
-            LocalObjects objects,
-            LocalReads reads,
-            PeerCopies copies,
-            Supplier<Placement> placement,
-            String self,
-            Line line) {
+    Upkeep(LocalObjects objects, LocalReads reads, PeerCopies copies, StorePeers peers, String self, Line line) {
         this.objects = objects;
         this.reads = reads;
         this.copies = copies;
-        this.placement = placement;
+        this.peers = peers;
         this.self = self;
         this.line = line;
     }
@@ -53,7 +46,7 @@ final class Upkeep {
     void replaceCorrupt() throws IOException {
         for (Stored stored : reads.corrupt()) {
             String name = stored.seal().name();
-            for (Replica peer : placement.get().ranked(name)) {
+            for (Replica peer : peers.placement().ranked(name)) {
                 if (!peer.node().id().equals(self)
                         && !peer.isSuspect()
                         && reads.isCorrupt(stored)
@@ -84,7 +77,7 @@ final class Upkeep {
 
     /** After a change of members, drops the objects that belong elsewhere once all of their holders have them. */
     void dropStrays() throws IOException {
-        Placement now = placement.get();
+        Placement now = peers.placement();
         // A search may pass a new holder before its copy, so the old ones keep theirs through a change unless it needs
         // the room.
         boolean mayDrop = now.epoch().isSettled()
@@ -97,10 +90,8 @@ final class Upkeep {
                 page = pageAfter(page.getLast().name())) {
             for (Seal seal : page) {
                 List<Replica> holders = now.holders(seal.name());
-                if (!now.holds(self, seal.name())
-                        && holders.stream().allMatch(holder -> has(holder, seal))
-                        && placement.get().listNumber() == now.listNumber()) {
-                    objects.delete(List.of(seal.name()));
+                if (!now.holds(self, seal.name()) && holders.stream().allMatch(holder -> has(holder, seal))) {
+                    peers.dropUnder(now, objects, seal.name());
                 }
             }
         }

@@ -96,6 +96,24 @@ class ChangingListTest {
     }
 
     @Test
+    void nodeTakesBackWhatItHadDroppedUnderTheListBefore() {
+        try (StoreCluster cluster = new StoreCluster(folder, 3, Map.of()).startAll()) {
+            putAll(cluster);
+            awaitLevel(cluster, cluster.config().stores());
+            StoreEpoch growth = cluster.changeTo(4, THREE);
+            cluster.startAll();
+            awaitLevel(cluster, growth);
+            cluster.enter(StoreEpoch.first(2, FOUR, List.of()));
+            StoreCluster.await(
+                    "it drops an object", () -> cluster.sealsAt(0, "pack").size() < NAMES.size());
+
+            awaitLevel(cluster, cluster.changeTo(3, FOUR));
+
+            assertThat(cluster.sealsAt(0, "pack")).hasSameSizeAs(NAMES);
+        }
+    }
+
+    @Test
     void restartedNodeWaitsForOneThatIsAwayUntilThatIsGivenUp() {
         try (StoreCluster cluster = new StoreCluster(folder, 4, Map.of()).startAll()) {
             cluster.stop(3);

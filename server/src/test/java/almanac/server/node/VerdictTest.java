@@ -1,0 +1,60 @@
+package almanac.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Role;
+import almanac.engine.members.Wait;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.node.NodeStatus.Report;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes that each have every role. */
+class VerdictTest {
+    private static final Report LEADER = report(true, "leader");
+    private static final Report FOLLOWER = report(true, "follower");
+
+    @Test
+    void wholeClusterIsOk() {
+        assertThat(verdict(Map.of("a", LEADER, "b", FOLLOWER, "c", FOLLOWER))).containsExactly("ok", List.of());
+    }
+
+    @Test
+    void clusterThatLacksANodeOrWaitsIsDegraded() {
+        assertThat(verdict(
+                        Map.of("a", LEADER, "b", report(false, "follower")), new Wait(Wait.SPARES, "Add one.", true)))
+                .containsExactly("degraded", List.of("b is not ready.", "c is down.", "Add one."));
+    }
+
+    @Test
+    void clusterThatCannotWriteIsDownAndSaysThatFirst() {
+        assertThat(verdict(Map.of("a", FOLLOWER)))
+                .containsExactly(
+                        "down",
+                        List.of(
+                                "The pointer service has no leader, so nothing can be written.",
+                                "Too few store nodes are up, so writes fail.",
+                                "b is down.",
+                                "c is down."));
+    }
+
+    private static Collection<Object> verdict(Map<String, Report> reports, Wait... waits) {
+        List<NodeConfig> nodes = Stream.of("a", "b", "c")
+                .map(id ->
+                        new NodeConfig(id, List.of(Role.values()), URI.create("http://127.0.0.1:1"), id, 2, 3, 4, 5, 6))
+                .toList();
+        return new Verdict(new StandIns(new ClusterConfig(Path.of(""), nodes, Map.of()), reports), List.of(waits))
+                .status()
+                .values();
+    }
+
+    private static Report report(boolean ready, String role) {
+        return new Report(ready, false, 0, 1, List.of(), Map.of("pointer", Map.of("role", role)));
+    }
+}
