@@ -353,10 +353,13 @@ public final class Members {
         long timeoutMillis = with(Role.COMMIT).contains(node) && isAnotherCommitterFitForAll(node)
                 ? COMMITTER_TIMEOUT_MILLIS
                 : PING_TIMEOUT_MILLIS;
+        boolean wasLeaving = isLeaving(node);
         Optional<Integer> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty()));
-        int percentage = reply.orElse(0);
+        // The news that a node is stopping may overtake its last answer.
+        int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said)
+                .orElse(0);
         // In an election all lose the pointer service, and by a second ping the others have said so too.
         boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
         percentages.put(node, percentage);
