@@ -45,7 +45,7 @@ while command.poll() is None:
         used[kind] += (run - run_before) / 1e9 / (now - then)
         waited[kind] += (wait - wait_before) / 1e9 / (now - then)
         busiest[kind] = max(busiest[kind], (run - run_before) / 1e9 / (now - then))
-    if used["build/parse-bulk"] + used["build/parse-compare"] > 0.5:
+    if used["build/parse-bulk"] > 0.5:
         shown_until = now + 4
     if now < shown_until:
         lines.append(f"{now - start:6.1f} s, {sum(used.values()):4.1f} cores, disk {(written - written_before) / 1e6 / (now - then):4.0f} MB/s: "

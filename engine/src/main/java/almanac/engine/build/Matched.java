@@ -84,11 +84,6 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
         }
 
         @Override
-        public boolean compares() {
-            return matcher != null;
-        }
-
-        @Override
         public void replace(long row) {
             replaced.add((int) row);
         }

@@ -68,11 +68,6 @@ public interface RowParser {
         void accept(almanac.format.codec.Chunk rows);
 
         T finish();
-
-        /** Whether it passes on only the rows that have changed, so that the copies leave their cores to the parser. */
-        default boolean compares() {
-            return false;
-        }
     }
 
     /** What a handler made of a chunk, and the lines of the chunk's rows. */

@@ -104,7 +104,7 @@ final class CsvSource implements RowParser.Source {
         RowsPhase rows = new RowsPhase(
                 new RecordCutter(columns.header()),
                 pipeline,
-                chunk -> pipeline.add(chunk, reader, handlers, small ? Runnable::run : lanes.bulkFor(handlers)));
+                chunk -> pipeline.add(chunk, reader, handlers, small ? Runnable::run : lanes.bulk));
         failOnClose(pipeline.end());
         pipeline.end().whenComplete((_, failure) -> {
             if (failure != null) {

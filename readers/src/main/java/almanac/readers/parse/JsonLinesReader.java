@@ -61,7 +61,7 @@ final class JsonLinesReader implements ThreadedSource.Reader {
         for (boolean more = true; more; ) {
             while (wholeBytes < source.memory.gatherBytes() && (more = gather())) {}
             boolean isSmall = source.input.bytes() <= TextMemory.SMALL_UPLOAD_BYTES;
-            Executor lane = isSmall ? source.lanes.quick : source.lanes.bulkFor(handlers);
+            Executor lane = isSmall ? source.lanes.quick : source.lanes.bulk;
             source.memory.count(-wholeBytes, 0);
             queue.add(List.copyOf(wholeLines), (text, length) -> new JsonRows(places, text, length), handlers, lane);
             wholeLines.clear();

@@ -19,11 +19,8 @@ final class Lanes implements AutoCloseable {
     final ExecutorService quick;
     /** The serial part of each large upload: unzipping and cutting. */
     final ExecutorService reading;
-    /** Parsing and packing. */
+    /** Parsing, comparing and packing. */
     final ExecutorService bulk;
-
-    /** Parsing and comparing. */
-    private final ExecutorService comparing;
 
     final Hashers hashers;
     private final ThreadPoolExecutor hashing;
@@ -32,27 +29,21 @@ final class Lanes implements AutoCloseable {
 
     final int threads;
 
-    Lanes(int threads, int comparingThreads, Function<String, ThreadFactory> yielding) {
+    Lanes(int threads, Function<String, ThreadFactory> yielding) {
         this.threads = threads;
         quick = pool(named("quick"), Math.max(2, threads / 4));
         reading = pool(named("reading"), threads);
         bulk = pool(yielding.apply("parse-bulk"), threads);
-        comparing = comparingThreads == threads ? bulk : pool(yielding.apply("parse-compare"), comparingThreads);
         hashing = pool(yielding.apply("parse-hash"), threads);
         hashing.setRejectedExecutionHandler((task, _) -> task.run());
         hashers = new Hashers(hashing, threads);
         timer.setRemoveOnCancelPolicy(true);
     }
 
-    /** For the next chunk of a large file. */
-    Executor bulkFor(Supplier<? extends RowParser.Handler<?>> handlers) {
-        return handlers.get().compares() ? comparing : bulk;
-    }
-
     @Override
     public void close() {
         timer.shutdownNow();
-        List.of(quick, reading, bulk, comparing, hashing).forEach(ExecutorService::shutdown);
+        List.of(quick, reading, bulk, hashing).forEach(ExecutorService::shutdown);
     }
 
     private static ThreadPoolExecutor pool(ThreadFactory factory, int threads) {

@@ -28,7 +28,6 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
      */
     public ParallelRowParser(
             int threads,
-            int comparingThreads,
             Function<String, ThreadFactory> yielding,
             long memoryBytes,
             long pageBytes,
@@ -36,7 +35,7 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
             Spools spools) {
         pages = new PageMemory(pageBytes, workspace);
         this.spools = spools;
-        lanes = new Lanes(threads, comparingThreads, yielding);
+        lanes = new Lanes(threads, yielding);
         memory = new TextMemory(memoryBytes, threads);
     }
 

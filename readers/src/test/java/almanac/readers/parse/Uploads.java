@@ -155,7 +155,6 @@ final class Uploads {
     static ParallelRowParser parser(int threads, long memoryBytes, Spools spools) {
         return new ParallelRowParser(
                 threads,
-                threads,
                 name -> Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
                 memoryBytes,
                 memoryBytes,

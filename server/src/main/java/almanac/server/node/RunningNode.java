@@ -61,8 +61,6 @@ import java.util.function.IntSupplier;
 public final class RunningNode implements AutoCloseable {
     private static final long BUDGET_CHECK_MILLIS = 250;
     private static final long DAY_SECONDS = 24 * 60 * 60;
-    /** More only fill the machine, so that lookups wait for a core. See journal/row-files.md. */
-    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 5;
     /** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
     private static final long HEAP_PER_COPY_THREAD = 128 << 20;
 
@@ -179,13 +177,12 @@ public final class RunningNode implements AutoCloseable {
                 scheduler.troubles());
         ParallelRowParser parser = null;
         if (self.has(Role.BUILD)) {
-            int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
-            int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
-            int comparingThreads = (int) cluster.setting("build_threads", Math.max(threads, cores * 3 / 8));
+            // Beside lookups, more only fill the machine. See journal/intake.md.
+            int share = servingHere > 0 ? Math.max(Math.min(cores * 5 / 8, 5), cores * 3 / 8) : cores * 5 / 8;
+            int threads = (int) cluster.setting("build_threads", Math.max(2, share));
             long heapBytes = Runtime.getRuntime().maxMemory();
             parser = own(new ParallelRowParser(
                     threads,
-                    comparingThreads,
                     Threads::yielding,
                     heapBytes / 16,
                     heapBytes / 4,
