@@ -1,8 +1,6 @@
 package almanac.readers.parse;
 
-import almanac.engine.port.RowParser;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -10,7 +8,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A parser's threads, in pools that don't queue behind each other. {@link TextMemory} bounds what is queued. */
 final class Lanes implements AutoCloseable {

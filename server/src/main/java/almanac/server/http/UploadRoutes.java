@@ -188,8 +188,14 @@ final class UploadRoutes {
                 throw ErrorCode.INVALID_REQUEST.because("A commit with same_as always waits. Leave out wait=false.");
             }
             Encoding encoding = CsvRequest.encoding(exchange);
-            return exchange.withoutFields(() -> result(
-                    exchange, () -> builder().parts().commitSame(table, exchange.caller(), upload, sameAs, encoding)));
+            return exchange.withJson(json -> {
+                if (json != null) {
+                    var _ = Fields.ofObject(json, "The body", List.of("parts")).requiredNumber("parts", 0, 0);
+                }
+                return result(
+                        exchange,
+                        () -> builder().parts().commitSame(table, exchange.caller(), upload, sameAs, encoding));
+            });
         }
         return exchange.withFields(List.of("parts"), body -> {
             int parts = (int) body.requiredNumber("parts", 1, Limits.UPLOAD_PARTS);
