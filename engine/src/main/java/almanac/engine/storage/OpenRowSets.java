@@ -228,6 +228,7 @@ public final class OpenRowSets {
     }
 
     private CompletableFuture<MemorySegment> map(FileRef file, KeyHash hash, Route route) {
+        residences.noteNewFile();
         return mapped.acquire(file, () -> disk.openRows(file, hash, route));
     }
 

@@ -18,9 +18,11 @@ public final class Residence {
         ON_DISK
     }
 
+    private static final int PAGE_BYTES = 4096;
+
     private final FileMemory memory;
     private final List<File> files = new ArrayList<>();
-    private volatile Place place = Place.CACHED;
+    private volatile Place place;
     private FileMemory.@Nullable Held held;
     private long bytes;
 
@@ -29,6 +31,7 @@ public final class Residence {
 
     Residence(FileMemory memory) {
         this.memory = memory;
+        this.place = memory.isScarce() ? Place.ON_DISK : Place.CACHED;
     }
 
     /** If so, only threads that may wait should read it. */
@@ -86,6 +89,9 @@ public final class Residence {
         final MemorySegment mapped;
         volatile MemorySegment current;
 
+        /** Where the last read from the disk ended. Threads that race for it cost a call or a page fault. */
+        long readEnd = -1;
+
         File(MemorySegment mapped) {
             this.mapped = mapped;
             this.current = mapped;
@@ -112,13 +118,21 @@ public final class Residence {
         @Override
         public void copy(long offset, byte[] target, int at, int length) {
             if (isOnDisk()) {
-                memory.await(mapped, offset, length);
+                await(offset, length);
             }
             try {
                 MemorySegment.copy(current, ValueLayout.JAVA_BYTE, offset, target, at, length);
             } catch (IllegalStateException released) {
                 MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, offset, target, at, length);
             }
+        }
+
+        /** A scan reads small blocks in a row, and need only wait when it enters a page. */
+        private void await(long offset, int length) {
+            if (offset != readEnd || (offset - 1) / PAGE_BYTES != (offset + length - 1) / PAGE_BYTES) {
+                memory.await(mapped, offset, length);
+            }
+            readEnd = offset + length;
         }
     }
 }

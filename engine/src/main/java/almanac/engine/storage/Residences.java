@@ -38,6 +38,7 @@ public final class Residences {
     private final Signal changed = new Signal();
     private long firstLoadsEndMillis = Long.MAX_VALUE;
     private boolean hasNews;
+    private boolean wasScarce;
 
     Residences(Scheduler scheduler, FileMemory memory) {
         this.scheduler = scheduler;
@@ -70,13 +71,21 @@ public final class Residences {
         open.add(set);
         if (memory.isScarce()) {
             set.leaveIn(Place.ON_DISK);
-        } else if (!set.mappings().stream().allMatch(memory::cameLoaded)) {
+        } else if (set.mappings().stream().allMatch(memory::cameLoaded)) {
+            set.leaveIn(Place.CACHED);
+        } else {
             set.leaveIn(Place.ON_DISK);
-            hasNews = true;
-            changed.raise();
+            wake();
             long now = scheduler.monotonicMillis();
             firstLoadsEndMillis = Math.min(firstLoadsEndMillis, now + FIRST_LOADS_MILLIS);
             changed.awaitUntil(scheduler, () -> !set.isOnDisk(), firstLoadsEndMillis - now);
+        }
+    }
+
+    /** A large upload can turn the cache over within a round, so the busy sets are held as soon as it doesn't fit. */
+    void noteNewFile() {
+        if (memory.isScarce() && !wasScarce) {
+            wake();
         }
     }
 
@@ -87,8 +96,14 @@ public final class Residences {
         }
     }
 
+    private void wake() {
+        hasNews = true;
+        changed.raise();
+    }
+
     private void move(long endMillis) {
         boolean scarce = memory.isScarce();
+        wasScarce = scarce;
         if (!scarce && open.stream().allMatch(set -> set.place() == Place.CACHED)) {
             return;
         }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * those. One thread at a time.
  */
 final class FrameReader {
+    /** A longer read is announced, so that a disk isn't asked for one page at a time. */
+    private static final int PAGE_BYTES = 4096;
+
     private final Checks checks = new Checks();
     private final Buffer window = new Buffer(2 * Blocks.BYTES);
     private final int aheadBytes;
@@ -149,6 +152,9 @@ final class FrameReader {
             end = first;
         }
         byte[] bytes = window.reach(to - first + Blocks.BYTES);
+        if (to - end > PAGE_BYTES) {
+            in.expect(end, to);
+        }
         for (int block = Blocks.of(end); end < to; block++, end += Blocks.PAYLOAD_BYTES) {
             in.source().copy(in.offsetOf(block), bytes, end - first, Blocks.BYTES);
             checks.verify(bytes, end - first, Blocks.PAYLOAD_BYTES, in.frame().salt(), block);

@@ -13,6 +13,9 @@ public final class IndexWriter {
     /** Until a line is sealed, the place of its check counts its filled slots. */
     private static final int FILLED = IndexLayout.CHECKED_BYTES;
 
+    /** Their reads overlap, if the rows are on a disk. */
+    private static final int FRAMES_AT_ONCE = 32;
+
     private final OpenRows rows;
     private final IndexLayout layout;
     private final byte[] lines;
@@ -49,8 +52,8 @@ public final class IndexWriter {
     public static void write(OpenRows rows, IndexLayout layout, int partition, Output output) {
         IndexWriter writer = new IndexWriter(rows, layout);
         int stripes = Stripes.COUNT >> layout.partitionBits;
-        for (int frame = 0; frame < rows.frames(); frame++) {
-            writer.add(frame, partition * stripes, (partition + 1) * stripes);
+        for (int frame = 0; frame < rows.frames(); frame += FRAMES_AT_ONCE) {
+            writer.addFrames(frame, partition * stripes, (partition + 1) * stripes);
         }
         Checks checks = new Checks();
         for (int line = 0; line < layout.lines; line++) {
@@ -65,11 +68,24 @@ public final class IndexWriter {
         writer.duplicates.write(partition, writer.lines, output);
     }
 
-    private void add(int number, int firstStripe, int endStripe) {
+    private void addFrames(int first, int firstStripe, int endStripe) {
+        int count = Math.min(FRAMES_AT_ONCE, rows.frames() - first);
+        int[] from = new int[count];
+        int[] to = new int[count];
+        for (int frame = 0; frame < count; frame++) {
+            OpenFrame in = rows.frame(first + frame);
+            from[frame] = stripes.startOfStripe(in, firstStripe);
+            to[frame] = stripes.startOfStripe(in, endStripe);
+            loaded += from[frame] == to[frame] ? 0 : in.expect(from[frame], to[frame]);
+        }
+        for (int frame = 0; frame < count; frame++) {
+            add(first + frame, from[frame], to[frame]);
+        }
+    }
+
+    private void add(int number, int from, int to) {
         OpenFrame in = rows.frame(number);
         Frame frame = in.frame();
-        int from = stripes.startOfStripe(in, firstStripe);
-        int to = stripes.startOfStripe(in, endStripe);
         int start = from == to ? 0 : stripes.load(in, from, to);
         for (int at = start, end = start + to - from; at < end; ) {
             long first = rows.firstPosition(number) + (from + at - start) / frame.unit();

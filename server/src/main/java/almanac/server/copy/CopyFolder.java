@@ -285,7 +285,7 @@ public final class CopyFolder implements MappedFiles {
     }
 
     public long mappedBytes() {
-        return mappings.bytes();
+        return memory.mappedBytes();
     }
 
     private <T> CompletableFuture<T> load(String name, Executor turn, Load<T> load) {
@@ -438,7 +438,7 @@ public final class CopyFolder implements MappedFiles {
     private void noteMemory(FreeMemory free) {
         Runtime heap = Runtime.getRuntime();
         try {
-            memory.note(mappings.bytes(), free.bytes(), heap.maxMemory() - heap.totalMemory());
+            memory.noteFree(free.bytes(), heap.maxMemory() - heap.totalMemory());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Brings mapped files into the page cache, or copies them to anonymous memory. Locking their pages would need a privilege. */
@@ -32,6 +31,9 @@ final class CopyMemory implements FileMemory {
     /** Mapping and unmapping wait for a step in the kernel, and a safepoint waits for one of a copy. */
     private static final int STEP_BYTES = 2 << 20;
 
+    /** Linux may ignore the rest of a longer request. */
+    private static final int READ_BYTES = 128 << 10;
+
     private static final int CACHE_LINE_BYTES = 128;
     private static final int READ_AND_WRITE = 3;
     private static final int PRIVATE_AND_ANONYMOUS = 0x22;
@@ -40,10 +42,12 @@ final class CopyMemory implements FileMemory {
     private static final MethodHandle MUNMAP = Libc.function("munmap", JAVA_LONG, JAVA_LONG);
 
     /** One thread, so that memory is given back before it is taken again. */
-    private final Executor mover = Executors.newSingleThreadExecutor(Threads.yielding("copy-memory"));
+    private final Executor mover = Threads.pool("copy-memory", 1);
 
     private final Set<Long> unloadedAddresses = ConcurrentHashMap.newKeySet();
     private final AtomicLong heldBytes = new AtomicLong();
+    private long mappedBytes;
+    private volatile long roomBytes = Long.MAX_VALUE;
     private volatile boolean scarce;
     private volatile long holdableBytes;
 
@@ -51,11 +55,19 @@ final class CopyMemory implements FileMemory {
      * @param freeBytes as {@link FreeMemory} tells them
      * @param promisedBytes of those, what the heap may yet take
      */
-    void note(long mappedBytes, long freeBytes, long promisedBytes) {
-        long room = freeBytes + heldBytes.get();
-        boolean wasScarce = scarce;
-        scarce = mappedBytes > (wasScarce ? SCARCE_UNTIL : SCARCE_FROM) * room;
-        holdableBytes = (long) (HELD_SHARE * (room - promisedBytes));
+    void noteFree(long freeBytes, long promisedBytes) {
+        roomBytes = freeBytes + heldBytes.get();
+        holdableBytes = (long) (HELD_SHARE * (roomBytes - promisedBytes));
+        countMapped(0);
+    }
+
+    synchronized void countMapped(long moreBytes) {
+        mappedBytes += moreBytes;
+        scarce = mappedBytes > (scarce ? SCARCE_UNTIL : SCARCE_FROM) * roomBytes;
+    }
+
+    synchronized long mappedBytes() {
+        return mappedBytes;
     }
 
     /** Takes a new mapping, and if asked the page faults that lookups would meet in it. */
@@ -113,7 +125,9 @@ final class CopyMemory implements FileMemory {
 
     @Override
     public void request(MemorySegment file, long offset, int length) {
-        Advice.WILL_NEED.give(file, offset, length);
+        for (int at = 0; at < length; at += READ_BYTES) {
+            Advice.WILL_NEED.give(file, offset + at, Math.min(READ_BYTES, length - at));
+        }
     }
 
     @Override

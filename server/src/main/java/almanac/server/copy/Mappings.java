@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,6 @@ final class Mappings {
     /** For each file, how many loads and mappings are using it. Guards their deletion. */
     private final Map<Path, Integer> users = new HashMap<>();
 
-    private final AtomicLong mappedBytes = new AtomicLong();
     private long nextUnmapNanos = System.nanoTime();
 
     Mappings(CopyDisk disk, CopyMemory memory, ScheduledExecutorService upkeep, long most) {
@@ -99,7 +97,7 @@ final class Mappings {
             memory.admit(bytes, load);
             verify.accept(bytes);
             mapped.put(path, new Mapping(arena, bytes, offer));
-            mappedBytes.addAndGet(bytes.byteSize());
+            memory.countMapped(bytes.byteSize());
             return bytes;
         } catch (IOException | RuntimeException e) {
             arena.close();
@@ -127,7 +125,7 @@ final class Mappings {
     void release(Path path) {
         Mapping closing = requireNonNull(mapped.remove(path));
         memory.forget(closing.bytes());
-        mappedBytes.addAndGet(-closing.bytes().byteSize());
+        memory.countMapped(-closing.bytes().byteSize());
         long now = System.nanoTime();
         long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes().byteSize() / BYTES_PER_PAUSE_MILLI);
         nextUnmapNanos = Math.max(
@@ -151,9 +149,5 @@ final class Mappings {
 
     void offerAsItIs(Path path) {
         mapped.computeIfPresent(path, (_, mapping) -> new Mapping(mapping.arena(), mapping.bytes(), Offer.AS_IT_IS));
-    }
-
-    long bytes() {
-        return mappedBytes.get();
     }
 }
