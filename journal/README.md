@@ -25,6 +25,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The replace under load: bulk work runs no wider than its bottleneck](main-job.md)
 - [Row files: saving and spreading an upload while it arrives](row-files.md)
 - [Fewer cycles for a row](cheaper-rows.md)
+- [Hashing keys while rows arrive](index-while-rows-arrive.md)
 - [Copies that answer from packed blocks](blocks.md)
 - [Making a table's past cheap](aged-tables.md)
 - [Differences: a replace that costs what it changes](differences.md)

@@ -90,7 +90,8 @@ public final class Engine {
                 disk,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
-        rowSets = new OpenRowSets(node.scheduler(), disk);
+        // By default an eighth of a serving node's heap.
+        rowSets = new OpenRowSets(node.scheduler(), disk, 4 * node.settings().cacheBytes());
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);

@@ -129,7 +129,8 @@ public final class StagedFiles {
             }
             return await(held, opening);
         }
-        CompletableFuture<?> opening = sets.acquireFile(file, new KeyHash(stage.seed()), stage.route());
+        CompletableFuture<?> opening =
+                sets.acquireFile(file, new KeyHash(stage.seed()), stage.route(), routes.partners(stage.table()));
         if (!held.rowFiles.add(file)) {
             sets.releaseFile(file);
         }

@@ -28,11 +28,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The row sets that a node has at hand: their files, and the index that it has made of them. Tasks only.
  */
 public final class OpenRowSets {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenRowSets.class);
+    private static final long LOGGED_ROWS = 20_000_000;
 
     /**
      * The other serving nodes with which this one shares the making of an index.
@@ -41,6 +45,15 @@ public final class OpenRowSets {
      */
     public record Partners(List<String> others, int place) {
         public static final Partners NONE = new Partners(List.of(), 0);
+
+        /** Where this node's share of so many pieces starts. */
+        int firstOf(int pieces) {
+            return pieces * place / (others.size() + 1);
+        }
+
+        int endOf(int pieces) {
+            return pieces * (place + 1) / (others.size() + 1);
+        }
     }
 
     private record Open(IndexedRows rows, Residence residence) {}
@@ -56,16 +69,22 @@ public final class OpenRowSets {
 
     private final Shared<Long, Open> indexed;
     private final Residences residences;
+    private final EarlyHashes early;
 
     /** The sets that nobody may be using, the one that was used longest ago first. */
     private final SequencedMap<Long, Kept> kept = new LinkedHashMap<>();
 
-    public OpenRowSets(Scheduler scheduler, MappedFiles disk) {
+    /** @param earlyHashBytes of the heap, for {@link EarlyHashes} */
+    public OpenRowSets(Scheduler scheduler, MappedFiles disk, long earlyHashBytes) {
         this.scheduler = scheduler;
         this.disk = disk;
+        early = new EarlyHashes(scheduler, disk, earlyHashBytes);
         residences = new Residences(scheduler, disk.memory());
         mapped = new Shared<>(scheduler, (file, _) -> disk.release(file));
-        staged = new Shared<>(scheduler, (file, _) -> mapped.release(file));
+        staged = new Shared<>(scheduler, (file, _) -> {
+            early.forget(file);
+            mapped.release(file);
+        });
         indexed = new Shared<>(scheduler, (_, open) -> {
             IndexedRows rows = open.rows();
             residences.remove(open.residence());
@@ -86,8 +105,8 @@ public final class OpenRowSets {
     }
 
     /** Gets one file of a set ready. Each call is matched by one {@link #releaseFile}, even if the future fails. */
-    public CompletableFuture<?> acquireFile(FileRef file, KeyHash hash, Route route) {
-        return staged.acquire(file, () -> stage(file, hash, route));
+    public CompletableFuture<?> acquireFile(FileRef file, KeyHash hash, Route route, Partners partners) {
+        return staged.acquire(file, () -> stage(file, hash, route, partners));
     }
 
     public void releaseFile(FileRef file) {
@@ -198,12 +217,14 @@ public final class OpenRowSets {
     }
 
     private IndexedRows index(OpenRows rows, Partners partners, Residence residence) {
+        early.stop(rows.set());
+        long startMillis = scheduler.monotonicMillis();
         IndexLayout layout = new IndexLayout(rows);
         List<String> names = indexNames(rows.set(), layout);
         List<CompletableFuture<MemorySegment>> index =
                 new ArrayList<>(names.stream().map(disk::find).toList());
         settle(index);
-        int first = names.size() * partners.place() / (partners.others().size() + 1);
+        int first = partners.firstOf(names.size());
         for (int turn = 0; turn < names.size(); turn++) {
             int partition = (first + turn) % names.size();
             if (index.get(partition).isCompletedExceptionally()) {
@@ -213,10 +234,13 @@ public final class OpenRowSets {
                                 partners.others(),
                                 names.get(partition),
                                 layout.fileBytes(),
-                                output -> IndexWriter.write(rows, layout, partition, output)));
+                                output -> IndexWriter.write(rows, layout, partition, early::of, output)));
             }
         }
         settle(index);
+        if (rows.set().rows() >= LOGGED_ROWS) {
+            LOG.info("The index of {} rows took {} ms", rows.set().rows(), scheduler.monotonicMillis() - startMillis);
+        }
         try {
             return new IndexedRows(rows, layout, awaitEach(residence, index));
         } catch (RuntimeException | Error e) {
@@ -232,11 +256,13 @@ public final class OpenRowSets {
         return mapped.acquire(file, () -> disk.openRows(file, hash, route));
     }
 
-    private CompletableFuture<MemorySegment> stage(FileRef file, KeyHash hash, Route route) {
+    private CompletableFuture<MemorySegment> stage(FileRef file, KeyHash hash, Route route, Partners partners) {
         CompletableFuture<MemorySegment> opening = map(file, hash, route);
         return scheduler.spawn(() -> {
             try {
-                return scheduler.await(opening);
+                MemorySegment mapping = scheduler.await(opening);
+                early.begin(file, mapping, hash, partners);
+                return mapping;
             } catch (RuntimeException | Error e) {
                 mapped.release(file);
                 throw e;

@@ -35,7 +35,10 @@ class AbandonedScanTest {
                 node.catalog().sync();
                 FakeDisk disk = new FakeDisk(life, node.store(), files);
                 LocalTables local = new LocalTables(
-                        life, new OpenFiles(life, node.files(), disk, 0, 0), new OpenRowSets(life, disk), (_, _) -> {});
+                        life,
+                        new OpenFiles(life, node.files(), disk, 0, 0),
+                        new OpenRowSets(life, disk, 0),
+                        (_, _) -> {});
                 CompletableFuture<Boolean> work;
                 try (TableScan scan = TableScan.of(node, local, node.table(TABLE))) {
                     assertThat(files).isNotEmpty();

@@ -131,6 +131,11 @@ public final class OpenRows {
         return frames.length;
     }
 
+    /** The file after the last starts at the end. */
+    int firstFrame(int file) {
+        return firstFrames[file];
+    }
+
     OpenFrame frame(int number) {
         return frames[number];
     }

@@ -40,6 +40,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,8 @@ public final class CopyFolder implements MappedFiles {
     private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long MEMORY_LOOK_MILLIS = 250;
+
+    private static final long NO_UPLOAD = 0;
 
     private interface Download {
         MemorySegment by(Transfer transfer) throws IOException;
@@ -189,6 +192,16 @@ public final class CopyFolder implements MappedFiles {
                     transfer -> copyMade(path, expectedBytes, transfer));
             return MadeFile.content(fetched != null ? fetched : makeShared(name, path, expectedBytes, content));
         });
+    }
+
+    @Override
+    public boolean sharesWorkWith(List<String> partners) {
+        return shared.worthAsking(partners).equals(partners);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> besideDownloads(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, downloads.of(NO_UPLOAD));
     }
 
     @Override
@@ -418,10 +431,10 @@ public final class CopyFolder implements MappedFiles {
         return mapWritten(path, offer, _ -> {});
     }
 
-    /** Where memory is scarce, any thread that needs a page might otherwise wait until these have been written. */
+    /** In a full cgroup, any thread that needs a page might otherwise wait until these have been written. */
     private MemorySegment mapWritten(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
         boolean scarce = memory.isScarce();
-        if (scarce) {
+        if (scarce || memory.hasTooMuchUnwritten()) {
             PageCache.writeBack(path);
         }
         return mappings.map(path, offer, !scarce, verify);
@@ -438,7 +451,7 @@ public final class CopyFolder implements MappedFiles {
     private void noteMemory(FreeMemory free) {
         Runtime heap = Runtime.getRuntime();
         try {
-            memory.noteFree(free.bytes(), heap.maxMemory() - heap.totalMemory());
+            memory.noteFree(free.read(), heap.maxMemory() - heap.totalMemory());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -28,6 +28,9 @@ final class CopyMemory implements FileMemory {
     /** The rest caches the other tables' pages, and is slack for other processes. */
     private static final double HELD_SHARE = 0.75;
 
+    /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
+    private static final double UNWRITTEN_SHARE = 0.2;
+
     /** Mapping and unmapping wait for a step in the kernel, and a safepoint waits for one of a copy. */
     private static final int STEP_BYTES = 2 << 20;
 
@@ -48,17 +51,20 @@ final class CopyMemory implements FileMemory {
     private final AtomicLong heldBytes = new AtomicLong();
     private long mappedBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
+    private volatile boolean hasTooMuchUnwritten;
     private volatile boolean scarce;
     private volatile long holdableBytes;
 
-    /**
-     * @param freeBytes as {@link FreeMemory} tells them
-     * @param promisedBytes of those, what the heap may yet take
-     */
-    void noteFree(long freeBytes, long promisedBytes) {
-        roomBytes = freeBytes + heldBytes.get();
+    /** @param promisedBytes of the free ones, what the heap may yet take */
+    void noteFree(FreeMemory.Figures free, long promisedBytes) {
+        roomBytes = free.bytes() + heldBytes.get();
+        hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
         holdableBytes = (long) (HELD_SHARE * (roomBytes - promisedBytes));
         countMapped(0);
+    }
+
+    boolean hasTooMuchUnwritten() {
+        return hasTooMuchUnwritten;
     }
 
     synchronized void countMapped(long moreBytes) {

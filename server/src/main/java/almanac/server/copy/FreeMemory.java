@@ -8,13 +8,17 @@ import java.util.List;
 
 /** What this process could have for files: memory that is free or only caches some, within the limit of each of its cgroups. */
 final class FreeMemory {
-    private record Names(String mount, String limit, String usage, String statPrefix) {}
+    /** @param unwrittenBytes of those, what a limited group has yet to write to a disk */
+    record Figures(long bytes, long unwrittenBytes) {}
+
+    private record Names(String mount, String limit, String usage, String statPrefix, String dirty) {}
 
     private record Group(Path folder, Names names) {}
 
-    private static final Names VERSION_1 =
-            new Names("sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_");
-    private static final Names VERSION_2 = new Names("sys/fs/cgroup", "memory.max", "memory.current", "");
+    private static final Names VERSION_1 = new Names(
+            "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_", "total_dirty ");
+    private static final Names VERSION_2 =
+            new Names("sys/fs/cgroup", "memory.max", "memory.current", "", "file_dirty ");
 
     private final Path root;
     private final List<Group> groups = new ArrayList<>();
@@ -39,7 +43,8 @@ final class FreeMemory {
         }
     }
 
-    long bytes() throws IOException {
+    Figures read() throws IOException {
+        long unwritten = 0;
         List<String> host = Files.readAllLines(root.resolve("proc/meminfo"));
         long free = figure(host, "MemAvailable:") << 10;
         for (Group group : groups) {
@@ -50,9 +55,10 @@ final class FreeMemory {
                 long cached = figure(stat, names.statPrefix() + "active_file ")
                         + figure(stat, names.statPrefix() + "inactive_file ");
                 free = Math.min(free, limit - number(group.folder().resolve(names.usage())) + cached);
+                unwritten = Math.max(unwritten, figure(stat, names.dirty()));
             }
         }
-        return free;
+        return new Figures(free, unwritten);
     }
 
     private static long number(Path file) throws IOException {

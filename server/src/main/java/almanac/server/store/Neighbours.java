@@ -10,8 +10,10 @@ import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Downloads the files that other serving nodes have, so that the store needn't send one to every copy. */
 public interface Neighbours {
@@ -32,12 +34,18 @@ public interface Neighbours {
 
     static Neighbours overHttp(Function<String, NodeConfig> nodes, PeerNetwork network) {
         long silenceMillis = 2000;
-        Line line = new Line(
-                PeerNetwork.eventLoops(1),
-                ObjectStore.Lane.BULK,
-                network,
-                node -> node.url().getPort());
+        // One loop takes in about 2 GB a second, and most of an index comes this way after an upload's last byte.
+        int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3);
+        Vertx loops = PeerNetwork.eventLoops(loopCount);
+        List<Line> lines = Stream.generate(() -> new Line(
+                        loops,
+                        ObjectStore.Lane.BULK,
+                        network,
+                        node -> node.url().getPort()))
+                .limit(loopCount)
+                .toList();
         return (node, name, plainBytes, sink) -> {
+            Line line = lines.get(Math.floorMod(name.hashCode(), loopCount));
             Line.Download download = line.download(nodes.apply(node), PATH + name, millis -> millis > silenceMillis)
                     .join();
             if (download.status() != 200) {

@@ -22,8 +22,8 @@ class FreeMemoryTest {
     void withoutALimitItIsTheHosts() throws IOException {
         write("proc/self/cgroup", "0::/\n");
         write("sys/fs/cgroup/memory.max", "max\n");
-        assertThat(new FreeMemory(root).bytes()).isEqualTo(50 << 10);
-        assertThat(new FreeMemory(Path.of("/")).bytes()).isPositive();
+        assertThat(new FreeMemory(root).read().bytes()).isEqualTo(50 << 10);
+        assertThat(new FreeMemory(Path.of("/")).read().bytes()).isPositive();
     }
 
     @Test
@@ -32,8 +32,8 @@ class FreeMemoryTest {
         write("sys/fs/cgroup/pod/node/memory.max", "max\n");
         write("sys/fs/cgroup/pod/memory.max", "1000\n");
         write("sys/fs/cgroup/pod/memory.current", "900\n");
-        write("sys/fs/cgroup/pod/memory.stat", "file 600\nshmem 100\ninactive_file 300\nactive_file 200\n");
-        assertThat(new FreeMemory(root).bytes()).isEqualTo(600);
+        write("sys/fs/cgroup/pod/memory.stat", "file 600\nfile_dirty 100\ninactive_file 300\nactive_file 200\n");
+        assertThat(new FreeMemory(root).read().bytes()).isEqualTo(600);
     }
 
     @Test
@@ -41,8 +41,10 @@ class FreeMemoryTest {
         write("proc/self/cgroup", "5:cpu:/\n4:memory:/docker/abc\n0::/\n");
         write("sys/fs/cgroup/memory/memory.limit_in_bytes", "1000\n");
         write("sys/fs/cgroup/memory/memory.usage_in_bytes", "1000\n");
-        write("sys/fs/cgroup/memory/memory.stat", "active_file 1\ntotal_inactive_file 30\ntotal_active_file 20\n");
-        assertThat(new FreeMemory(root).bytes()).isEqualTo(50);
+        write(
+                "sys/fs/cgroup/memory/memory.stat",
+                "active_file 1\ntotal_dirty 7\ntotal_inactive_file 30\ntotal_active_file 20\n");
+        assertThat(new FreeMemory(root).read()).isEqualTo(new FreeMemory.Figures(50, 7));
     }
 
     private void write(String name, String text) throws IOException {
