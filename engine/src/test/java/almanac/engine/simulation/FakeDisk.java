@@ -93,7 +93,7 @@ final class FakeDisk implements MappedFiles {
         return load(nameOf(file), () -> {
             byte[] stored = download(file);
             file.verify(MemorySegment.ofArray(stored));
-            return RowFile.needsUpgrade(file) ? RowFile.upgrade(file, stored, hash) : stored;
+            return RowFile.needsUpgrade(file) ? written(output -> RowFile.upgrade(file, stored, hash, output)) : stored;
         });
     }
 

@@ -6,6 +6,9 @@ import java.util.Arrays;
 final class Batch {
     static final int MAX_ROWS = 512;
 
+    /** Of all its rows but the last. Their tails take several times as much while they are coded. */
+    private static final int MAX_TEXT_BYTES = 256 << 10;
+
     /** Of the column in hand. */
     final int[] starts = new int[MAX_ROWS];
 
@@ -34,6 +37,9 @@ final class Batch {
     void moveTo(int row) {
         firstRow = row;
         rows = Math.min(MAX_ROWS, chunk.rows() - row);
+        while (chunk.start(row + rows - 1, 0) - chunk.start(row, 0) > MAX_TEXT_BYTES) {
+            rows /= 2;
+        }
         Arrays.fill(cellBytes, 0);
         for (long[] lane : heads) {
             Arrays.fill(lane, 0);

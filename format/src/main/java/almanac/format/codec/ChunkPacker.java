@@ -45,7 +45,7 @@ public final class ChunkPacker {
         Arrays.fill(plainBytes, chunk.rows());
         Arrays.setAll(packedBytes, field -> (long) codec.column(field).form().bits() * chunk.rows() / Byte.SIZE);
         Batch batch = new Batch(chunk, codec);
-        for (int first = 0; first < chunk.rows(); first += Batch.MAX_ROWS) {
+        for (int first = 0; first < chunk.rows(); first += batch.rows) {
             batch.moveTo(first);
             tails.clear();
             for (int field = 0; field < chunk.fields(); field++) {

@@ -156,7 +156,7 @@ final class ColumnLearner {
 
     private void forEachBatch(Form form, Consumer<Batch> packed) {
         Batch batch = new Batch(sample, new Codec(List.of(new Column(form, Symbols.NONE))));
-        for (int first = 0; first < sample.rows(); first += Batch.MAX_ROWS) {
+        for (int first = 0; first < sample.rows(); first += batch.rows) {
             batch.moveTo(first);
             batch.take(1);
             form.pack(batch, 0);

@@ -1,8 +1,10 @@
 package almanac.format.rows;
 
 import almanac.format.bytes.Address;
+import almanac.format.bytes.Output;
 import almanac.format.bytes.Words;
 import almanac.format.cells.KeyHash;
+import almanac.format.codec.Learner;
 import almanac.format.keyed.FileLayout;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Records;
@@ -10,6 +12,7 @@ import almanac.format.keyed.StoredRows;
 import almanac.format.legacy.LegacyRowFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +33,9 @@ public final class RowFile {
 
     private static final byte MAGIC = 'R';
     private static final byte FORMAT_VERSION = 2;
+
+    /** Of each frame of an upgraded file. It decides the numbers of the rows, which saved parts refer to. */
+    private static final int UPGRADED_RECORD_BYTES = 1 << 20;
 
     private RowFile() {}
 
@@ -70,7 +76,7 @@ public final class RowFile {
         byte[] catalog =
                 Catalog.of(all.frames().stream().map(PackedFrame::frame).toList());
         byte[] file = new byte[HEADER_BYTES + all.packedBytes() + catalog.length + FileLayout.TRAILER_BYTES];
-        ByteBuffer out = ByteBuffer.wrap(file).put(MAGIC).put(FORMAT_VERSION).position(HEADER_BYTES);
+        ByteBuffer out = ByteBuffer.wrap(file).put(header());
         all.frames().forEach(frame -> out.put(frame.blocks()));
         out.put(catalog);
         int checksum = FileRef.crc(MemorySegment.ofArray(file));
@@ -84,9 +90,20 @@ public final class RowFile {
         return LegacyRowFile.is(file);
     }
 
-    /** The rows of an earlier release's file in today's format. Every node makes the same bytes. */
-    public static byte[] upgrade(FileRef file, byte[] bytes, KeyHash hash) {
-        return seal(List.of(unseal(file, bytes, hash))).inlineBytes();
+    /**
+     * Writes the rows of an earlier release's file in today's format, a frame at a time. Every node makes the same bytes. No
+     * reference names them, so their trailer is left 0.
+     */
+    public static void upgrade(FileRef file, byte[] bytes, KeyHash hash, Output output) {
+        output.write(header(), HEADER_BYTES);
+        List<Frame> frames = new ArrayList<>();
+        repack(file, bytes, hash, packed -> {
+            frames.add(packed.frame());
+            output.write(packed.blocks(), packed.blocks().length);
+        });
+        byte[] catalog = Catalog.of(frames);
+        output.write(catalog, catalog.length);
+        output.write(new byte[FileLayout.TRAILER_BYTES], FileLayout.TRAILER_BYTES);
     }
 
     /** Throws {@link CorruptFileException} unless the source ends as the file or its upgrade does. It reads no block. */
@@ -97,9 +114,9 @@ public final class RowFile {
     /** The frames of a file that has passed its checksum, for another file. */
     public static Frames unseal(FileRef file, byte[] bytes, KeyHash hash) {
         if (LegacyRowFile.is(file)) {
-            RowPacker packer = new Packing(hash).packer();
-            LegacyRowFile.read(file, bytes, packer::addAll);
-            return packer.take();
+            List<PackedFrame> frames = new ArrayList<>();
+            repack(file, bytes, hash, frames::add);
+            return new Frames(frames);
         }
         return new Frames(new Catalog()
                 .read(file, Source.of(bytes)).stream()
@@ -124,5 +141,23 @@ public final class RowFile {
     /** Opens a file that stays in the store. Its windows have the rows in their stored order. */
     public static StoredRows inStore(FileRef file, StoredRows.Ranges ranges) {
         return LegacyRowFile.is(file) ? new LegacyRowFile(file, ranges) : new StoredRowFile(file, ranges);
+    }
+
+    private static byte[] header() {
+        return Arrays.copyOf(new byte[] {MAGIC, FORMAT_VERSION}, HEADER_BYTES);
+    }
+
+    private static void repack(FileRef legacy, byte[] bytes, KeyHash hash, Consumer<PackedFrame> each) {
+        RowPacker packer = new Packing(hash, new Learner(0)).packer();
+        int[] gatheredBytes = {0};
+        LegacyRowFile.read(legacy, bytes, records -> {
+            gatheredBytes[0] += records.limit();
+            packer.addAll(records);
+            if (gatheredBytes[0] >= UPGRADED_RECORD_BYTES) {
+                packer.take().frames().forEach(each);
+                gatheredBytes[0] = 0;
+            }
+        });
+        packer.take().frames().forEach(each);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.AnyRows;
 import almanac.format.bytes.Address;
+import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Words;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
@@ -41,6 +42,12 @@ class LegacyRowFileTest {
         }
     }
 
+    private byte[] upgraded() {
+        Encoder bytes = new Encoder();
+        RowFile.upgrade(file, file.inlineBytes(), HASH, (piece, length) -> bytes.raw(piece, 0, length));
+        return bytes.toBytes();
+    }
+
     @Test
     void isReadWholeAndByWindowsInTheOrderOfItsUpload() {
         assertThat(AnyRows.of(each -> RowFile.read(file, file.inlineBytes(), each)))
@@ -50,14 +57,12 @@ class LegacyRowFileTest {
 
     @Test
     void everyNodeUpgradesItToTheSameBytes() {
-        assertThat(RowFile.upgrade(file, file.inlineBytes(), HASH))
-                .isEqualTo(RowFile.upgrade(file, file.inlineBytes(), HASH));
+        assertThat(upgraded()).isEqualTo(upgraded());
     }
 
     @Test
     void theNumbersThatItsRowsHadLeadToTheSameRowsOnceUpgraded() {
-        OpenRows rows = new OpenRows(
-                new RowSet(List.of(file)), HASH, List.of(Source.of(RowFile.upgrade(file, file.inlineBytes(), HASH))));
+        OpenRows rows = new OpenRows(new RowSet(List.of(file)), HASH, List.of(Source.of(upgraded())));
         LongStream.Builder numbers = LongStream.builder();
 
         rows.renumber(0, row -> row % 7 == 0, numbers);

@@ -20,7 +20,7 @@ final class TextMemory {
     /** Since a reader last got room. */
     private long takenBytes;
 
-    /** Each thread's own buffers take about two chunks more. */
+    /** Each thread's own buffers take about six chunks more. */
     TextMemory(long memoryBytes, int threads) {
         chunkBytes = Math.clamp(memoryBytes / 8 / threads, 64 << 10, 4 << 20);
         limitBytes = Math.min(memoryBytes / 2, 8L * chunkBytes * threads);

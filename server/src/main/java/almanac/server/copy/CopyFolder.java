@@ -416,9 +416,11 @@ public final class CopyFolder implements MappedFiles {
                             transfer.into((position, piece) ->
                                     piece.get(stored, Math.toIntExact(position), piece.remaining()));
                             file.verify(MemorySegment.ofArray(stored));
-                            byte[] bytes = RowFile.upgrade(file, stored, hash);
                             return write(
-                                    path, bytes.length, Offer.NOTHING, output -> output.write(bytes, bytes.length));
+                                    path,
+                                    file.length(),
+                                    Offer.NOTHING,
+                                    output -> RowFile.upgrade(file, stored, hash, output));
                         }));
     }
 
