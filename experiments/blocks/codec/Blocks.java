@@ -1,0 +1,19 @@
+package almanac.format.block;
+
+/** The unit that a read {@link Checks checks}. A frame's rows are one stream of bytes, cut into blocks without regard to where rows end. */
+final class Blocks {
+    static final int BYTES = 128;
+    static final int PAYLOAD_BYTES = BYTES - Integer.BYTES;
+
+    private Blocks() {}
+
+    /** The block that holds a byte of the stream. */
+    static int of(int offset) {
+        return offset / PAYLOAD_BYTES;
+    }
+
+    /** How many blocks hold the stream up to an offset. */
+    static int upTo(int end) {
+        return of(end + PAYLOAD_BYTES - 1);
+    }
+}
