@@ -11,7 +11,8 @@ import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
-import almanac.format.cells.KeyHash;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
@@ -25,11 +26,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether a file that was stored whole has just the rows of the table's last one, so that a repeat is one however it
@@ -47,6 +50,10 @@ public final class Sameness {
     private final TableName name;
     private final Table table;
     private final FileLayer file;
+
+    /** The keyed files of both. Any other key is in their row files alone. */
+    private final List<Layer> keyed;
+
     private final SliceReader reader;
     private boolean differs;
 
@@ -55,6 +62,8 @@ public final class Sameness {
         this.name = name;
         this.table = table;
         this.file = file;
+        this.keyed = Stream.concat(file.layers().stream(), table.base().file().layers().stream())
+                .toList();
         this.reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
     }
 
@@ -78,7 +87,7 @@ public final class Sameness {
         file.rowSet().files().stream()
                 .sorted(Comparator.comparingLong(FileRef::length))
                 .forEach(rows -> steps.add(() -> compare(rows)));
-        int bits = Slice.bitsFor(file.layers(), node.sizes().sliceBytes());
+        int bits = Slice.bitsFor(keyed, node.sizes().sliceBytes());
         Slice.ALL.split(bits).forEach(slice -> steps.add(() -> compare(slice)));
         node.fileRows().openIfUnheld(FileRows.Source.of(name, table));
         steps.removeFirst().run();
@@ -91,21 +100,20 @@ public final class Sameness {
     }
 
     private void compare(Slice slice) {
-        long bytes = (file.bytes() - file.rowSet().bytes()) >> slice.bits();
+        long bytes = keyed.stream().mapToLong(layer -> layer.files().bytes()).sum() >> slice.bits();
         node.workspace().run(name.tenant(), Workspace.PARTITION_COPIES * bytes, () -> {
-            MergeCursor at = node.layers().open(file.layers(), table.hash(), slice, Lane.BULK);
-            compare(slice, List.of(), rows -> {
-                boolean hasRow = at.nextRow();
-                if (hasRow) {
-                    rows.put(at.key(), at.value().bytes());
-                }
-                return hasRow;
+            MergeCursor at = node.layers().open(keyed, table.hash(), slice, Lane.BULK);
+            inBatches(at::next, at::key, batch -> {
+                SomeKeys keys = new SomeKeys(node, name, table, reader, Lane.BULK, slice, batch);
+                return Arrays.deepEquals(
+                        keys.rowsIn(file).toArray(),
+                        keys.rowsIn(table.base().file()).toArray());
             });
         });
     }
 
     private void compare(FileRef rowFile) {
-        node.workspace().run(name.tenant(), rowFile.length() + 2L * rowFile.recordBytes(), () -> {
+        node.workspace().run(name.tenant(), (long) rowFile.length() + rowFile.recordBytes(), () -> {
             byte[] packed = node.await(node.files().readOnce(rowFile, Lane.BULK));
             Records at = node.compute(() -> {
                 Encoder all = new Encoder(rowFile.recordBytes());
@@ -116,31 +124,49 @@ public final class Sameness {
                 });
                 return Records.of(all);
             });
-            KeyHash hash = table.hash();
-            compare(Slice.ALL, file.layers(), rows -> {
-                boolean hasRow = at.next();
-                if (hasRow) {
-                    rows.put(Key.of(hash, at.key()), at.value());
-                }
-                return hasRow;
-            });
+            inBatches(at::next, () -> new Sent(at.key(), at.value()), this::areInTableOrKeyed);
         });
     }
 
-    /** {@code next} adds one more row unless it has none. Those of the keys in {@code above} don't count. */
-    private void compare(Slice slice, List<Layer> above, Predicate<Map<Key, byte[]>> next) {
-        boolean hasMore = true;
-        for (int count = FIRST_ROWS; hasMore && !differs; count = ROWS_AT_ONCE) {
+    private record Sent(byte[] key, byte[] cells) {}
+
+    private boolean areInTableOrKeyed(List<Sent> rows) {
+        FileRows.Source last = FileRows.Source.of(name, table);
+        SortedSet<Key> others = new TreeSet<>();
+        for (int from = 0; from < rows.size(); ) {
+            List<Sent> rest = rows.subList(from, rows.size());
+            Keys asked = node.compute(
+                    () -> Keys.of(rest.size(), index -> rest.get(index).key()));
+            Rows found = last.file().rowSet().isEmpty() ? null : node.fileRows().findFirst(last, asked, Lane.BULK);
+            int count = found == null ? rest.size() : found.count();
+            others.addAll(node.compute(() -> IntStream.range(0, count)
+                    .filter(index -> found == null
+                            || !Arrays.equals(
+                                    found.stored(index), rest.get(index).cells()))
+                    .mapToObj(index -> Key.of(table.hash(), rest.get(index).key()))
+                    .toList()));
+            from += count;
+        }
+        Values values = new SomeKeys(node, name, table, reader, Lane.BULK, Slice.ALL, List.copyOf(others)).find(keyed);
+        return IntStream.range(0, others.size()).allMatch(values::has);
+    }
+
+    /** Takes the items of a cursor, until a batch of them isn't the same. */
+    private <T> void inBatches(BooleanSupplier next, Supplier<T> item, Predicate<List<T>> isSame) {
+        for (int count = FIRST_ROWS; !differs; count = ROWS_AT_ONCE) {
             int most = count;
-            Map<Key, byte[]> rows = new TreeMap<>();
-            hasMore = node.compute(() -> IntStream.range(0, most).allMatch(_ -> next.test(rows)));
-            SomeKeys all = new SomeKeys(node, name, table, reader, Lane.BULK, slice, List.copyOf(rows.keySet()));
-            Values hidden = all.find(above);
-            List<byte[]> mine = List.copyOf(rows.values());
-            List<byte @Nullable []> theirs = all.rowsIn(table.base().file());
-            if (node.compute(() -> IntStream.range(0, mine.size())
-                    .anyMatch(index -> !hidden.has(index) && !Arrays.equals(mine.get(index), theirs.get(index))))) {
+            List<T> batch = node.compute(() -> {
+                List<T> some = new ArrayList<>();
+                while (some.size() < most && next.getAsBoolean()) {
+                    some.add(item.get());
+                }
+                return some;
+            });
+            if (!isSame.test(batch)) {
                 differs = true;
+            }
+            if (batch.size() < most) {
+                return;
             }
         }
     }

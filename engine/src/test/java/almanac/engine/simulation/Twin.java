@@ -106,6 +106,12 @@ final class Twin {
         cluster.machines.forEach(machine -> machine.life.pause(hours * HOUR_MILLIS));
         cluster.outside.sleep(hours * HOUR_MILLIS);
         cluster.within(PATIENCE_MILLIS, "the cleaner sees the hours pass", () -> sharedMillis() >= untilMillis);
+        long seen = cluster.pointers.revision();
+        cluster.within(
+                PATIENCE_MILLIS,
+                "all nodes know what has expired",
+                () -> cluster.machines.stream()
+                        .allMatch(machine -> machine.engine.node().catalog().revision() >= seen));
     }
 
     private long sharedMillis() {
