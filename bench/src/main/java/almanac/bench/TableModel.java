@@ -59,6 +59,7 @@ final class TableModel {
     private @Nullable Aging aging;
 
     private long agedAt;
+    private int repeatedFiles;
 
     TableModel(Dataset dataset, int table, Findings findings) {
         this.dataset = dataset;
@@ -71,8 +72,13 @@ final class TableModel {
         return latest;
     }
 
-    int nextFile() {
-        return dataset.fileOf(table, uploads.length);
+    synchronized int nextFile() {
+        return dataset.fileOf(table, uploads.length - repeatedFiles);
+    }
+
+    /** The next upload sends the last one's file again. */
+    synchronized void repeatFile() {
+        repeatedFiles++;
     }
 
     synchronized int[] editedKeys() {
