@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
@@ -51,6 +52,7 @@ public final class Copies {
     private final HeldCopies copies = new HeldCopies();
     private final Freshness freshness;
     private final Follower follower;
+    private final AwaitedVersions awaited;
     private final Readiness readiness;
     private final StagedFiles staged;
     private final NavigableSet<TableName> failedReads =
@@ -64,7 +66,9 @@ public final class Copies {
         this.disk = disk;
         this.files = files;
         this.freshness = new Freshness(scheduler, catalog);
-        Loads loads = new Loads(files, freshness, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
+        this.awaited = new AwaitedVersions(scheduler);
+        Loads loads = new Loads(
+                files, freshness, awaited, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
         this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads);
         this.readiness = new Readiness(disk);
         this.staged = new StagedFiles(catalog, files);
@@ -156,6 +160,12 @@ public final class Copies {
             copy.published.awaitUntil(scheduler, reached, deadline - scheduler.monotonicMillis());
         }
         return copies.get(name);
+    }
+
+    /** As {@link AwaitedVersions#whileShortOf}. What follows it must be quick. Any thread. */
+    public @Nullable CompletableFuture<Boolean> whileShortOf(TableName name, long version) {
+        Copy copy = version == 0 ? null : copies.get(name);
+        return copy == null ? null : awaited.whileShortOf(copy, version);
     }
 
     /** Reads a copy's present view at length, on other threads, while edits may bring the next. */

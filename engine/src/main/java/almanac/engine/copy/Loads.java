@@ -23,13 +23,15 @@ final class Loads {
     private final Scheduler scheduler;
     private final CopyFiles files;
     private final Freshness freshness;
+    private final AwaitedVersions awaited;
     private final Damage damage;
     private final Permits firstLoads;
 
-    Loads(CopyFiles files, Freshness freshness, Damage damage, long cacheBytes) {
+    Loads(CopyFiles files, Freshness freshness, AwaitedVersions awaited, Damage damage, long cacheBytes) {
         this.scheduler = files.scheduler();
         this.files = files;
         this.freshness = freshness;
+        this.awaited = awaited;
         this.damage = damage;
         this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
     }
@@ -63,6 +65,7 @@ final class Loads {
                 || scheduler.troubles().attempt(TROUBLE, copy.name, () -> {
                     try {
                         begin(copy).run();
+                        awaited.published(copy);
                     } catch (RuntimeException e) {
                         noteFailure(copy, e);
                         throw e;

@@ -7,13 +7,14 @@ package almanac.engine.lookup;
  * @param barrierEndMillis until when it waits for the pointer service
  * @param endMillis by when a copy must have been reached
  */
-record Deadline(long waitEndMillis, long barrierEndMillis, long endMillis) {
+record Deadline(long arrivalMillis, long waitEndMillis, long barrierEndMillis, long endMillis) {
     /** Even a lookup that waits for no version needs the time for one barrier. */
     private static final long BARRIER_MILLIS = 500;
 
     static Deadline of(long arrivalMillis, long waitMillis) {
         long millis = Math.min(waitMillis, Lookups.MAX_WAIT_MILLIS);
         return new Deadline(
+                arrivalMillis,
                 arrivalMillis + millis,
                 arrivalMillis + Math.max(millis, BARRIER_MILLIS),
                 arrivalMillis + Lookups.MAX_WAIT_MILLIS);
@@ -22,6 +23,6 @@ record Deadline(long waitEndMillis, long barrierEndMillis, long endMillis) {
     /** For a first try, which leaves half of the time for a second. */
     Deadline halfWithoutWait(long nowMillis) {
         long halfwayMillis = (nowMillis + endMillis) / 2;
-        return new Deadline(nowMillis, Math.min(barrierEndMillis, halfwayMillis), halfwayMillis);
+        return new Deadline(arrivalMillis, nowMillis, Math.min(barrierEndMillis, halfwayMillis), halfwayMillis);
     }
 }

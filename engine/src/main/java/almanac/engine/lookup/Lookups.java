@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.copy.AwaitedVersions;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
 import almanac.engine.core.AlmanacException;
@@ -19,6 +20,8 @@ import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lookups from this node's copy, or from another node's if it has none. */
@@ -121,9 +124,25 @@ public final class Lookups {
         charge.add(TASK_BYTES + keys.bytes().length + (long) Integer.BYTES * keys.count());
     }
 
+    /** Runs {@link #lookup} as a task, which starts a little later if this node's copy should have the version by then. Any thread. */
+    public CompletableFuture<Answer> submit(Lookup lookup, Supplier<Allowance> allowance) {
+        long arrivalMillis = node.nowMillis();
+        Supplier<Answer> task = () -> lookup(lookup, allowance.get(), arrivalMillis);
+        CompletableFuture<Boolean> early = copies == null || lookup.waitMillis() < AwaitedVersions.MILLIS
+                ? null
+                : copies.whileShortOf(lookup.table(), lookup.minVersion());
+        return early == null
+                ? node.scheduler().spawn(task)
+                : early.thenCompose(_ -> node.scheduler().spawn(task));
+    }
+
     /** Waits and forwards as needed. Its rate is counted here, on the node that the client asked. Tasks only. */
     public Answer lookup(Lookup lookup, Allowance allowance) {
-        Deadline deadline = Deadline.of(node.nowMillis(), lookup.waitMillis());
+        return lookup(lookup, allowance, node.nowMillis());
+    }
+
+    private Answer lookup(Lookup lookup, Allowance allowance, long arrivalMillis) {
+        Deadline deadline = Deadline.of(arrivalMillis, lookup.waitMillis());
         countKeys(lookup);
         if (!node.catalog().hasSynced()) {
             absent.passBarrier(deadline);
@@ -158,7 +177,8 @@ public final class Lookups {
         List<String> holders = holdersInOrder(lookup.table(), deadline);
         if (own != null && !holders.isEmpty() && holders.getFirst().equals(node.id())) {
             long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
-            long millis = holders.size() == 1 ? leftMillis : Math.min(leftMillis, OtherCopies.HEAD_START_MILLIS);
+            long headStartMillis = deadline.arrivalMillis() + OtherCopies.HEAD_START_MILLIS - node.nowMillis();
+            long millis = holders.size() == 1 ? leftMillis : Math.clamp(headStartMillis, 0, leftMillis);
             try {
                 return own.lookup(lookup, millis, allowance);
             } catch (AlmanacException e) {

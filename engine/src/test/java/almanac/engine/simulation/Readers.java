@@ -227,7 +227,9 @@ final class Readers {
     static Answer lookUp(Engine engine, Lookups.Lookup lookup) {
         try (Charge charge = engine.budget().open(lookup.table().tenant())) {
             Lookups.chargeTask(charge, lookup.keys());
-            return engine.lookups().lookup(lookup, new Allowance(engine.node().scheduler(), charge));
+            return engine.node()
+                    .await(engine.lookups()
+                            .submit(lookup, () -> new Allowance(engine.node().scheduler(), charge)));
         }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.copy.AwaitedVersions;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
@@ -20,6 +21,7 @@ import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
 import almanac.reference.KnownBug;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What is asked of a table while some of its copies are loading, behind or gone. */
@@ -53,6 +55,30 @@ class TimelyLookupsTest {
             assertThat(lookUp(scene, behind, TABLE, version, 2000).rows().cells(0))
                     .containsExactly("3");
             assertThat(lookUp(scene, behind, TABLE, 0, 2000).version()).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void lookupThatComesBeforeItsEditIsAnsweredAsThatArrivesOrRefusedInTime() {
+        Scene.largeForADay(scene -> {
+            Machine holder = scene.cluster.machine("serve-1");
+            scene.replace("", file(2, "1"));
+            scene.awaitCopy(holder);
+            Network.Hold reads = scene.network.holdRequests(
+                    starting("get").and(message -> message.from().equals(holder.id)));
+            long version = scene.put("k0", "a=2");
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), version, 2000);
+            CompletableFuture<Answer> answer = holder.serve(engine -> Readers.lookUp(engine, lookup));
+            scene.outside.sleep(20);
+            assertThat(answer).isNotDone();
+
+            reads.release();
+            scene.cluster.within(AwaitedVersions.MILLIS / 2, "it is answered", answer::isDone);
+
+            assertThat(answer.join().rows().cells(0)).containsExactly("2");
+            long start = scene.cluster.world.nowMillis();
+            Scene.assertRefused(ErrorCode.VERSION_NOT_REACHED, () -> lookUp(scene, holder, TABLE, version + 1, 200));
+            assertThat(scene.cluster.world.nowMillis() - start).isBetween(200L, 250L);
         });
     }
 

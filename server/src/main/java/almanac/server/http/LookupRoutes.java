@@ -95,7 +95,6 @@ final class LookupRoutes {
         }
         Lookups.chargeTask(exchange.charge(), possible);
         Lookups.Lookup lookup = new Lookups.Lookup(table, possible, minVersion, waitMillis);
-        return engine.run(() -> engine.lookups().lookup(lookup, allowance.get()))
-                .whenCompleteAsync((_, _) -> {}, exchange::onLoop);
+        return engine.lookups().submit(lookup, allowance).whenCompleteAsync((_, _) -> {}, exchange::onLoop);
     }
 }

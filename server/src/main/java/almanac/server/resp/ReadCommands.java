@@ -110,7 +110,7 @@ final class ReadCommands {
         long waitMillis = Math.max(0, Math.ceilDiv(waitEndNanos - System.nanoTime(), 1_000_000));
         Lookups.Lookup lookup =
                 new Lookups.Lookup(requireNonNull(part.table.name), part.keys(), part.minVersion, waitMillis);
-        return engine.run(() -> engine.lookups().lookup(lookup, allowance)).handle((answer, failure) -> {
+        return engine.lookups().submit(lookup, () -> allowance).handle((answer, failure) -> {
             part.answer = answer;
             part.problem = failure == null ? null : Failures.problemOf(failure);
             return part;
