@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Where an edit's time goes](edit-path.md)
 - [What an edit costs, and what was done about it](edit-cost.md)
 - [The edits' tail, their peak, and why half the CPU is out of reach](edit-tail.md)
+- [Spacing the rounds of commits](spaced-rounds.md)
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Which runs to merge](compaction.md)

@@ -56,6 +56,9 @@ final class TableWriter {
     private static final long PATIENCE_MILLIS = 5000;
     private static final long BATCH_BYTES = 8 << 20;
 
+    /** A table counts as busy for so long after a batch of edits. */
+    private static final long BUSY_MILLIS = 20;
+
     private final Node node;
     private final Packs packs;
     private final Budget budget;
@@ -68,6 +71,7 @@ final class TableWriter {
 
     private final EarlyReads earlyReads;
     private int tasks;
+    private long busyUntilMillis = Long.MIN_VALUE;
     /** The last commit in flight, while another may follow it. */
     private @Nullable Flight last;
     /** How many commits have failed. One that was drafted before the latest of those gets no follower. */
@@ -119,7 +123,7 @@ final class TableWriter {
     }
 
     void add(Waiting waiting) {
-        if (tasks == 0 || state == null || !earlyReads.offer(waiting)) {
+        if ((tasks == 0 && !isBusy()) || state == null || !earlyReads.offer(waiting)) {
             queue.add(waiting);
             carryOn();
         }
@@ -159,12 +163,20 @@ final class TableWriter {
         });
     }
 
+    private boolean isBusy() {
+        return node.nowMillis() < busyUntilMillis;
+    }
+
     private boolean isEditNext() {
         return !queue.isEmpty() && queue.element().isEdit();
     }
 
     private void drain() {
         while (tasks == 1 && !queue.isEmpty()) {
+            // A table has one draft in a pack, so an early one would leave its next edits to the pack after.
+            if (isBusy() && isEditNext() && packs.areSpaced()) {
+                packs.awaitLastCall();
+            }
             List<Waiting> batch = takeBatch();
             try {
                 commitDespiteFullStore(batch);
@@ -199,6 +211,9 @@ final class TableWriter {
     }
 
     private List<Waiting> takeNext() {
+        if (isEditNext()) {
+            busyUntilMillis = node.nowMillis() + BUSY_MILLIS;
+        }
         List<Waiting> batch = new ArrayList<>();
         long bytes = 0;
         do {
@@ -411,7 +426,7 @@ final class TableWriter {
         Flight flight = new Flight(
                 new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),
                 pack.left(),
-                pack.swapWhenSaved(placed.swap()),
+                pack.swapWhenSaved(placed.swap(), /* isOfEdits= */ mayBeFollowed),
                 new CompletableFuture<>());
         merges.startDue(placed.table(), flight.generation());
         last = mayBeFollowed && !merges.areBehind(placed.table().snapshot()) ? flight : null;

@@ -203,6 +203,34 @@ class CommitsTest {
     }
 
     @Test
+    void steadyEditsToManyTablesLeaveInPacksThatAreMillisecondsApart() {
+        Scene.small(scene -> {
+            List<TableName> tables = IntStream.range(0, 60)
+                    .mapToObj(index -> new TableName("t" + index, "t"))
+                    .toList();
+            tables.forEach(table -> scene.send(scene.upload(table, "", file(1, "1"))));
+            Machine committer = scene.committer();
+            List<String> packs = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("put pack/") && message.from().equals(committer.id)) {
+                    packs.add(message.what());
+                }
+            });
+
+            List<CompletableFuture<Long>> edits = new ArrayList<>();
+            for (int edit = 0; edit < 600; edit++) {
+                edits.add(scene.start(scene.edit(tables.get(edit % 60), Edit.Op.PUT, "k0", "a=" + edit)));
+                if (edit % 10 == 9) {
+                    scene.outside.sleep(1);
+                }
+            }
+            edits.forEach(scene.outside::await);
+
+            assertThat(packs).hasSizeBetween(15, 25);
+        });
+    }
+
+    @Test
     void busyFeedIsReadInFewAnswers() {
         Scene.small(scene -> {
             List<TableName> tables = IntStream.range(0, 100)
