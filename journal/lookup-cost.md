@@ -79,3 +79,11 @@ A page fault stops the event loop, and nothing says so.
 A copy may stall shared threads for a thousandth of the time. Past that it is read on threads of its own. One that was idle is first tried with a single key.
 The price: a cold copy's lookups are tasks, one for each command and four of a tenant at a time, so pipelined single keys are no longer probed together.
 It answered 16,000 keys a second in batches, all from the disk.
+
+## With packed rows
+
+`bench lookups` in batches of 100, on 20M rows and four shared cores, one run each: 0.2.0 answered 1.53M keys for a core's second, the first packed copies 1.27M, and with `Residence` between the search and
+its mappings 1.25M, under a profiler. So packing costs about a sixth here, and the targets beside Valkey are further off than they were. Of the profile, the loads ahead are 24%, the socket 12%, and copying and checking blocks 9%.
+
+Working out addresses in one loop and loading in another had helped before. Here `TableView.lookup` alone took about 425 ns a key with it and 440 without in huge pages, and 465 either way in small ones.
+That is within the noise, so it was dropped (`experiments/resp-lookups/two-loops.patch`, on 1e509f4d).

@@ -35,7 +35,7 @@ final class FreeMemory {
                 for (Path folder = Path.of(mount + fields[2]).normalize();
                         folder != null && folder.startsWith(mount);
                         folder = folder.getParent()) {
-                    if (Files.exists(folder.resolve(names.limit()))) {
+                    if (Files.exists(folder.resolve(names.limit())) && Files.exists(folder.resolve("memory.stat"))) {
                         groups.add(new Group(folder, names));
                     }
                 }
