@@ -55,6 +55,21 @@ as many rows as the last, and stops at the first that differs. A file that lacks
 - That the simulation would reach repeats. With the count of ended edits left out, so that every unchanged file was a repeat, 48 stories and 24 twins passed. The worked histories failed.
   `FeedHistoriesTest` was written then: 80 of its seeds commit about 1,100 repeats, 800 uploads over other uploads, and 290 undos over them.
 
+## Times
+
+`experiments/feeds/times.py FOLDER PORT 20M`: 20M rows, one copy, 500 edited rows a second, and a merge of 1,000 rows every second. Everything shared four cores of a machine
+with a load near 60, so only the ratios mean much. Runs alternated. No merge was refused, and merged rows were checked after each run. It has not been timed at 8 GB.
+
+| Seconds: median, and worst | Alone | With merges | Ratio |
+|---|---|---|---|
+| A whole replace, 5 runs | 10.8, 11.3 | 10.4, 12.0 | 0.96 |
+| A file with 1% changed, 3 runs | 12.1, 15.4 | 13.1, 16.8 | 1.08 |
+| An undo, once; with merges, also after 100 of them | 1.2 | 1.6 | |
+
+The slowest merge beside a replace took 0.6 s. One beside a purge waited all of its 17 s. On 10,000 rows, 1, 2 and 16 feeds made 22, 50 and 59 merges a second.
+
+An identical file with `duplicates=last` is stored whole, so `Sameness` reads all of it. Sorting its rows to look them up took 52 s, where a new file took 16. It now asks the copies in the file's order.
+
 ## What it costs
 
 - The store keeps three earlier files of each table for a week. The small ones are copied with their table every six hours.

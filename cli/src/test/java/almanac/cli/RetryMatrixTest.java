@@ -216,12 +216,15 @@ class RetryMatrixTest {
 
     /** A write of which the cluster had nothing simply comes after the change. One that had its base must respect it. */
     private static void judgeFirstOutcome(Case test, Told outcome, State before, State after) {
-        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
+        // A pipe that was cut before its end has no content to be known by, so its rerun is a new upload.
+        boolean isNewPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
+        boolean hadBase = !isNewPipe && test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
         boolean isMerge = test.name().contains("merge");
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));
         if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
+                || isNewPipe
                 || meetsMerge
                 || (isMerge && test.change() == Change.REPLACE)
                 || (test.change() == Change.REPEAT && (isMerge || test.name().startsWith("undo")))) {
