@@ -12,7 +12,7 @@ The same bytes had to be written in one pass, sent over links, read in place wit
 
 ## The first trial
 
-`experiments/blocks` runs the designs in turn on one thread, beside the classes of 0.2.0, and compares every answer with the input. The other cores of the
+`experiments/blocks` at 69a39faf runs the designs in turn on one thread, beside the classes of 0.2.0, and compares every answer with the input. The other cores of the
 machine were busy, so times are about twice those of a quiet one: trust the ratios. The codec was tuned on the first five shapes, and the others were kept aside.
 Each had 400 MB, and digits 1 GB. Each pair is new / 0.2.0. Times are ns a row, and a lookup is one key of 100.
 
@@ -90,3 +90,57 @@ The trial also sized each stripe's index by its rows. A file keyed by the wrong 
 Up to 32 MiB a table is still one keyed file. Learning a column takes milliseconds, so a file's first 512 KiB for each column stay plain.
 
 A row file of 0.2.0 is repacked by each node that fetches it. So there is one reader of old files and one serving path, and no migration of the store that could fail halfway.
+At first each fetching thread held the whole new file twice, which by my sums would have ended a node with a small heap at its first start. It now writes a frame at a time.
+A cluster of 0.2.0 with 2M host names, an open nightly upload and a listing under way was started on the new build with heaps of 300 MB for all but its builder. Every lookup, count, page and export was right, through a fold and a purge too.
+
+## In the product
+
+The main job on 32 quiet cores, in turn:
+
+| | First byte to live, s | Sent, s | Last byte to live, s | The copies' CPU s, with the load |
+|---|---|---|---|---|
+| Before, with the parallel digest | 24.4, 12.0, 11.9 | 9.2 to 9.5 | 2.4 to 2.8, and 13 once in fresh memory | 170 |
+| Packed rows, and no records between parser and packer | 11.2, 10.1, 8.9 | 7.8, 6.2, 6.0 | 3.3, 3.9, 2.9 | 88 |
+
+I had guessed that the index would take 0.4 s, from 7M rows on one thread. At 300M rows it took up to 2 s, so the time after the last byte grew. Hashing had been hidden behind the upload, and
+`HashedKeys` has since put it back there.
+
+`experiments/blocks/Stages.java` times the product's classes on one thread of the busy machine, on 200 MB. SHA-256 took 0.87 ns a byte there.
+
+| Rows | Text, bytes | Stored | In a copy | Parse, ns | Pack | Index |
+|---|---|---|---|---|---|---|
+| Digits | 27 | 11.4 | 16.7 | 37 | 73 | 48 |
+| UUID keys | 79 | 28 | 34 | 82 | 156 | 82 |
+| Host names | 80 | 29 | 35 | 95 | 306 | 155 |
+| Free text | 235 | 131 | 137 | 413 | 1,500 | 128 |
+| 50 columns | 380 | 150 | 156 | 550 | 1,790 | 140 |
+
+The spike parsed and packed digits in 25 to 32 ns on other cores, and the bare work is about 15. The product is far from that, and its profile is flat: scattering rows to their stripes,
+hashing and gathering a column's bounds each take an eighth of the packing. Two thirds of the time for free text goes to finding symbols.
+
+### Each later change alone
+
+| Change | Before | After | |
+|---|---|---|---|
+| `Blank`, for 500 mostly empty columns: packing, and a lookup | 12.1 and 7.4 µs | 5.8 and 3.4 | Kept. Such a lookup still takes three times as long as in 0.2.0 |
+| Taking a form's usual size from the chunk that it was learnt from, and room for digits to count up: ids and tags that move on every 50,000 rows | 25.3 bytes in a copy | 19.5 | Kept. The next chunk had outgrown the form already, so its misfits passed for usual |
+| Giving that room as soon as a form is outgrown twice: orders with times | 24.5 bytes | 29.2 | Dropped. It is given only when the lessons run short |
+| Matching a nightly file by packing its rows with the old codec: digits, and UUIDs | 147 and 252 ns | 90 and 260 | Kept |
+| Comparing unpacked cells without branches | 168 ns | 149 | Dropped: within the noise, and wide rows lost |
+| Marking separators in a loop of their own, in the hope of vector code: digits, and free text | 40 and 412 ns | 43 and 491 | Dropped |
+
+So the shapes of orders and of mostly empty columns are no longer untuned.
+
+### The nightly file is still slower than a whole one
+
+With 1% of 300M rows changed, on 32 quiet cores and in turn, 0.2.0 took 36.7, 27.1 and 21.2 s. The new rows took 15.4, 14.1 and 13.4, of which 2.9 to 3.3 came after the last byte. That is twice a whole file's time.
+It was measured before the matching by packing. In a profile of 15M rows, matching was 45% of the builder's time: a half of it for reading the old rows, and a third for the filters of earlier differences.
+At that size, on four busy cores, a warm builder took 8.1 and 9.0 CPU s with that change, 9.1 to 10.6 without it, and 7.2 and 8.4 under 0.2.0.
+The store's disk counted 2.1 to 2.3 GB written, as it did under 0.2.0, where the difference is far smaller. That was not traced.
+
+## What is left
+
+- Shards. A shard is a range of stripes, so the packer can seal a frame for each from the same stripes. The catalog and `FileLayer` have tagged fields for it.
+- A copy's codecs are on its heap. Their number is bounded by the file's size, but no budget counts them.
+- The byte of order goes to every copy, though only a refusal and a rereading of the upload need it.
+- A page of a listing reads the catalog first, so it makes two or three requests to the store where it made one.

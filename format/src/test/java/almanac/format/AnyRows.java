@@ -67,7 +67,7 @@ public final class AnyRows {
         };
     }
 
-    private static String oneBitOff(SplittableRandom random, String cell) {
+    public static String oneBitOff(SplittableRandom random, String cell) {
         byte[] bytes = (cell.isEmpty() ? "\0" : cell).getBytes(ISO_8859_1);
         bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
         return new String(bytes, ISO_8859_1);

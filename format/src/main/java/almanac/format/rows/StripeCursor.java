@@ -1,5 +1,6 @@
 package almanac.format.rows;
 
+import almanac.format.codec.Heads;
 import org.jspecify.annotations.Nullable;
 
 /** Walks on from a row that a {@link RowSearch} has found. Within its stripe, the rows are in the order in which they came. */
@@ -18,6 +19,21 @@ public final class StripeCursor {
             return false;
         }
         nextOffset = reader.read(in, nextOffset, in.frame().codec().fields(), row.cleared());
+        number++;
+        return true;
+    }
+
+    /** Moves to the next row if it is plain to see, without unpacking it, that it is like that row of a chunk. */
+    public boolean nextIfLike(Heads chunk, int row) {
+        if (in == null || !in.frame().isEven() || nextOffset == in.frame().rowBytes()) {
+            return false;
+        }
+        int end = nextOffset + in.frame().longestRow();
+        int head = reader.load(in, nextOffset, end);
+        if (!chunk.isLike(row, in.frame().codec(), reader.bytes(), head)) {
+            return false;
+        }
+        nextOffset = end;
         number++;
         return true;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.codec.Chunk;
+import almanac.format.codec.Heads;
 import almanac.format.codec.Stripes;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Value;
@@ -51,9 +52,6 @@ public final class RowMatcher {
     /** The rows of this pass that didn't follow the last of their stripe. */
     private int strays;
 
-    /** Whether the row that was found last is known to be like the new one. */
-    private boolean isLike;
-
     /** The view is of a file alone, with row files. */
     public RowMatcher(TableView previous) {
         IndexedRows rows = requireNonNull(previous.rows());
@@ -65,6 +63,7 @@ public final class RowMatcher {
 
     /** Tells of the rows that match, at the latest by {@link #finish}, and adds the others to the packer. */
     public void match(Chunk chunk, Matches matches, RowPacker others) {
+        Heads heads = new Heads(chunk);
         for (int from = 0; from < chunk.rows(); from += ROWS_PER_PASS) {
             int first = from;
             long[] hashes = new long[Math.min(ROWS_PER_PASS, chunk.rows() - first)];
@@ -78,7 +77,7 @@ public final class RowMatcher {
             }
             strays = 0;
             for (int at = 0; at < hashes.length; at++) {
-                if (!match(chunk, first + at, hashes[at], changed[at], matches)) {
+                if (!match(chunk, heads, first + at, hashes[at], changed[at], matches)) {
                     others.add(chunk, first + at);
                 }
             }
@@ -97,24 +96,28 @@ public final class RowMatcher {
         return search.find(key.hash(), key.bytes(), 0, key.bytes().length) ? search.number() : -1;
     }
 
-    private boolean match(Chunk chunk, int row, long keyHash, @Nullable Value difference, Matches matches) {
-        isLike = false;
+    private boolean match(
+            Chunk chunk, Heads heads, int row, long keyHash, @Nullable Value difference, Matches matches) {
+        int stripe = Stripes.of(keyHash);
+        StripeCursor cursor = cursors[stripe];
+        boolean isNext = isInOrder && difference == null && cursor != null && cursor.nextIfLike(heads, row);
         // Of a key's several rows, the one that the index leads to stands for all.
-        long number = isInOrder
-                ? follow(chunk, row, keyHash, difference == null || !repeatsKeys)
-                : lookUp(chunk, row, keyHash);
+        long number = isNext
+                ? requireNonNull(cursor).number()
+                : isInOrder
+                        ? follow(chunk, row, keyHash, difference == null || !repeatsKeys)
+                        : lookUp(chunk, row, keyHash);
         if (number < 0) {
             strays++;
             return false;
         }
-        int stripe = Stripes.of(keyHash);
         if (number != ends[stripe]) {
             strays += ends[stripe] == 0 ? 0 : 1;
             startOver(stripe, number, matches);
         }
         boolean stands = difference == null || !difference.kind().deletes();
         if (difference == null
-                ? isLike || search.row().isLike(chunk, row)
+                ? isNext || search.row().isLike(chunk, row)
                 : stands && Arrays.equals(difference.bytes(), chunk.cells(row))) {
             ends[stripe]++;
             return true;
@@ -143,9 +146,7 @@ public final class RowMatcher {
             cursor = new StripeCursor();
             cursors[Stripes.of(keyHash)] = cursor;
         }
-        boolean hasNext = mayBeNext && cursor.next(search.row());
-        isLike = hasNext && search.row().isLike(chunk, row);
-        if (!isLike && !(hasNext && search.row().hasKey(chunk.text(), start, end))) {
+        if (!mayBeNext || !cursor.next(search.row()) || !search.row().hasKey(chunk.text(), start, end)) {
             if (!search.find(keyHash, chunk.text(), start, end)) {
                 return -1;
             }

@@ -24,7 +24,11 @@ class RowMatcherTest {
     void tellsEachRowAsRepeatedChangedOrNewInAnyOrder(@ForAll long seed, @ForAll boolean isEven) {
         SplittableRandom random = new SplittableRandom(seed);
         List<List<String>> before = IntStream.range(10_000, 16_000)
-                .mapToObj(row -> List.of("k" + row, isEven ? "v" : AnyRows.cell(random, 8, "")))
+                .mapToObj(row -> List.of(
+                        "k" + row,
+                        isEven
+                                ? "c" + random.nextInt(100_000, 1_000_000) + "x" + random.nextInt(1_000_000, 5_000_000)
+                                : AnyRows.cell(random, 8, "")))
                 .toList();
         Loaded previous =
                 new Loaded(before.stream().gather(Gatherers.windowFixed(2500)).toList(), seed, 0);
@@ -32,7 +36,7 @@ class RowMatcherTest {
         for (List<String> row : before) {
             switch (random.nextInt(40)) {
                 case 0 -> {}
-                case 1 -> after.add(List.of(row.getFirst(), "changed"));
+                case 1 -> after.add(List.of(row.getFirst(), AnyRows.oneBitOff(random, row.getLast())));
                 case 2 -> after.addAll(List.of(List.of("new" + row.getFirst(), "added"), row));
                 default -> after.add(row);
             }
@@ -57,13 +61,12 @@ class RowMatcherTest {
         matcher.match(AnyRows.chunk(after), matches, others);
         matcher.finish(matches);
 
-        Set<String> fresh = Set.of("changed", "added");
+        Set<List<String>> old = Set.copyOf(before);
         assertThat(AnyRows.of(others.take().frames().getFirst()::read))
-                .isEqualTo(after.stream()
-                        .filter(row -> fresh.contains(row.getLast()))
-                        .toList());
-        assertThat(keysOf(previous, repeated)).isEqualTo(keysOf(after, cell -> !fresh.contains(cell)));
-        assertThat(keysOf(previous, replaced)).isEqualTo(keysOf(after, "changed"::equals));
+                .isEqualTo(after.stream().filter(row -> !old.contains(row)).toList());
+        assertThat(keysOf(previous, repeated)).isEqualTo(keysOf(after, old::contains));
+        assertThat(keysOf(previous, replaced))
+                .isEqualTo(keysOf(after, row -> !old.contains(row) && !row.contains("added")));
     }
 
     private static List<String> keysOf(Loaded file, LongStream.Builder numbers) {
@@ -73,11 +76,7 @@ class RowMatcherTest {
                 .toList();
     }
 
-    private static List<String> keysOf(List<List<String>> rows, Predicate<String> cell) {
-        return rows.stream()
-                .filter(row -> cell.test(row.getLast()))
-                .map(List::getFirst)
-                .sorted()
-                .toList();
+    private static List<String> keysOf(List<List<String>> rows, Predicate<List<String>> isWanted) {
+        return rows.stream().filter(isWanted).map(List::getFirst).sorted().toList();
     }
 }

@@ -1,4 +1,3 @@
-package almanac.format.block;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
