@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,21 @@ class RerunTest {
         almanac.write("rerun-a.csv", "sku,note\nk1,a\n");
 
         assertThat(versionOf(command)).isEqualTo(2);
+    }
+
+    @Test
+    void aFileThatIsSentWhileItIsFingerprintedIsKnownByItsBytesToo() throws Exception {
+        String large = IntStream.range(0, 700)
+                .mapToObj(row -> "k" + row + "," + "x".repeat(50_000) + "\n")
+                .collect(Collectors.joining("", "sku,note\n", ""));
+        almanac.write("rerun-large.csv", large);
+        loseReply("acme/fingerprinted rerun-large.csv");
+        almanac.write("rerun-large.csv", large);
+
+        assertThat(upload("acme/fingerprinted rerun-large.csv").expect(Exit.OK).err())
+                .contains("Carrying on");
+        assertThat(cluster.client().table("acme/fingerprinted").info().version())
+                .isEqualTo(1);
     }
 
     @Test
