@@ -42,7 +42,7 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 - A job that loses its state folder between runs, as in a fresh container, must pass `--idempotency-key`.
 - Records of 0.2.0 are not read. That release started afresh under another build too.
 - Another build may cut a file elsewhere. So it gets a finished upload's outcome, but aborts an open one, and says so.
-- A pipe that is cut off before its end has no content to be known by. It has committed nothing, and its rerun is a new upload.
+- A pipe that is cut off before all its parts are saved has no content to be known by. It has committed nothing, and its rerun is a new upload, which comes after any merge in between. The matrix first expected it to keep its base, in a case that its rotation never reached. Reading the pipe on to its end would mend that for exit code 7, though not for a kill.
 - The Java client's `Csv.of(opener)` still takes a stream's end for the file's, so that half of the script clients-12 stays wrong. Refusing streams would break programs that follow the manual of 0.2.0. `Csv.ofOutput` is the cure for a process.
 
 ## Tests
