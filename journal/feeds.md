@@ -52,6 +52,7 @@ as many rows as the last, and stops at the first that differs. A file that lacks
 
 - That a row which a replace marks as repeated equals the row file's. It equals the row as the differences had it *then*. A merge that removed it afterwards
   broke the count of a difference, in 3 of the first 40 stories with feeds. `Repeats.allowForMerges` now takes such rows out.
+- That a trace from an early round is always harmless. If another merge ended the same edit first, undoing that one didn't bring the edit back. The first end now counts.
 - That the simulation would reach repeats. With the count of ended edits left out, so that every unchanged file was a repeat, 48 stories and 24 twins passed. The worked histories failed.
   `FeedHistoriesTest` was written then: 80 of its seeds commit about 1,100 repeats, 800 uploads over other uploads, and 290 undos over them.
 
@@ -68,7 +69,7 @@ with a load near 60, so only the ratios mean much. Runs alternated. No merge was
 
 The slowest merge beside a replace took 0.6 s. One beside a purge waited all of its 17 s. On 10,000 rows, 1, 2 and 16 feeds made 22, 50 and 59 merges a second.
 
-An identical file with `duplicates=last` is stored whole, so `Sameness` reads all of it. Sorting its rows to look them up took 52 s, where a new file took 16. It now asks the copies in the file's order.
+An identical file with `duplicates=last` is stored whole, so `Sameness` reads all of it. Sorting its rows to look them up took 52 s, where a new file took 16. Asking the copies in the file's order took 28 s beside 26, in one run under more load.
 
 ## What it costs
 

@@ -215,9 +215,8 @@ public record Upload(
 
     /** As if it had been opened at the table's last purge, unless it would then end the edits that came in between. */
     public Upload after(Table current) {
-        boolean moves = hasOutlastedPurge(current)
-                && earlier() == Terms.Earlier.STAND
-                && policy.effectiveOnClash() != Terms.OnClash.FILE;
+        boolean moves =
+                outlastsPurges() && earlier() == Terms.Earlier.STAND && policy.effectiveOnClash() != Terms.OnClash.FILE;
         long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
         return new Upload(id, table, kind, request, options, overwrite, policy, later, origin, progress);
     }

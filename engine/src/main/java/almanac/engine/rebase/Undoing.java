@@ -97,7 +97,7 @@ final class Undoing {
                 Value stored = held.get(index);
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
                 Entry left = traces.get(index)
-                        .leftOf(restored.moved(back), terms.base(), now, row != null)
+                        .leftOf(restored.moved(back), terms.base(), now)
                         .moved(sources);
                 rule.meet(
                         ValueAt.of(left.encode()),

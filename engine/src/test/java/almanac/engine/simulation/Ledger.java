@@ -201,7 +201,7 @@ final class Ledger {
             verdict.must().add(ErrorCode.TABLE_NOT_FOUND);
         }
         if ((mayHaveLeftHistory(base)
-                        && !(ask.isUndo() && isKept(base - 1))
+                        && !(ask.isUndo() && isKept(base - 1) && !meanwhile.hasRivalOf(ask))
                         && (options.base() != null || !outlastsPurges(ask)))
                 || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
@@ -233,6 +233,9 @@ final class Ledger {
             table = table.with(undo.present());
             incoming =
                     incoming.with(undo.returning(incoming.columns(), incoming.file()::get, cluster.world.nowMillis()));
+        }
+        if (ask.isMerge()) {
+            table = meanwhile.withoutKeysEmptiedBeforeAReplace(table);
         }
         boolean isAsSent = merges > 0 && !ask.isUndo();
         Model previous = isAsSent ? at(base) : table;

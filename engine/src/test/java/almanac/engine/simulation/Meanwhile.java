@@ -21,6 +21,18 @@ record Meanwhile(List<Ledger.Step> steps) {
                 || uploads().anyMatch(isRival);
     }
 
+    /** A merge doesn't count those among its rebased edits. */
+    Model withoutKeysEmptiedBeforeAReplace(Model table) {
+        long replaced = uploads()
+                .filter(Replaced::beginsTenure)
+                .mapToLong(upload -> upload.before.version())
+                .max()
+                .orElse(-1);
+        Map<String, Edited> edits = new TreeMap<>(table.edited());
+        edits.values().removeIf(key -> !key.isHeld() && key.editedAt() <= replaced);
+        return table.with(edits);
+    }
+
     long merges() {
         return uploads().filter(upload -> upload.isMerge).count();
     }

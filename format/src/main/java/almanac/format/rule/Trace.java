@@ -61,9 +61,12 @@ public record Trace(long mergedAt, List<Ended> ended) {
         return ended.isEmpty() ? null : new Trace(0, ended).encode();
     }
 
+    /** An edit ends once. A later merge claims it too if one of its early rounds came before that end. */
     public Trace then(Trace later) {
         Map<Integer, Ended> byPlace = new TreeMap<>();
-        Stream.concat(ended.stream(), later.ended.stream()).forEach(each -> byPlace.put(each.place, each));
+        Stream.concat(ended.stream(), later.ended.stream())
+                .forEach(each ->
+                        byPlace.merge(each.place, each, (first, next) -> first.version >= next.version ? first : next));
         return new Trace(Math.max(mergedAt, later.mergedAt), List.copyOf(byPlace.values()));
     }
 
@@ -113,14 +116,15 @@ public record Trace(long mergedAt, List<Ended> ended) {
 
     /**
      * What an undo brings back of the entry from before the upload of version {@code undone}, for a key that a later merge has
-     * named. It lacks the edits that those merges ended, and those that gave way to a later edit which has ended too.
+     * named. It lacks the edits that those merges ended, and those that gave way to a later edit which has ended too. Their values stay
+     * as copies, until the entry meets a file that has the row.
      *
      * @param now the key's entry. An edit that it holds has not ended, whatever an early round of a merge made of that
-     * @param fileHasRow in the file that comes back. If not, the cells that are no longer held stay as copies
+     *
      */
-    public Entry leftOf(Entry restored, long undone, Entry now, boolean fileHasRow) {
+    public Entry leftOf(Entry restored, long undone, Entry now) {
         long[] versions = restored.cellVersions().clone();
-        byte[][] cells = restored.cells().clone();
+        byte[][] cells = restored.cells();
         boolean holdsRow = true;
         for (Ended edit : ended) {
             boolean isLater = edit.version > undone;
@@ -134,7 +138,6 @@ public record Trace(long mergedAt, List<Ended> ended) {
                 holdsRow = false;
             } else {
                 versions[edit.place] = 0;
-                cells[edit.place] = fileHasRow ? null : cells[edit.place];
             }
         }
         return holdsRow
