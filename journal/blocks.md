@@ -103,7 +103,7 @@ The main job on 32 quiet cores, in turn:
 | Packed rows, and no records between parser and packer | 11.2, 10.1, 8.9 | 7.8, 6.2, 6.0 | 3.3, 3.9, 2.9 | 88 |
 
 I had guessed that the index would take 0.4 s, from 7M rows on one thread. At 300M rows it took up to 2 s, so the time after the last byte grew. Hashing had been hidden behind the upload, and
-`HashedKeys` has since put it back there.
+`HashedKeys` has since put it back there, but the first runs with that still took 2.6 to 2.9 s.
 
 `experiments/blocks/Stages.java` times the product's classes on one thread of the busy machine, on 200 MB. SHA-256 took 0.87 ns a byte there.
 
