@@ -280,7 +280,10 @@ public final class Tables {
                 }
                 if (report.version() > table.version()) {
                     node.catalog().sync();
-                    return new Counted(history.at(name, report.version()), report.rows());
+                    Table later = history.at(name, report.version());
+                    // A version that has been replaced meanwhile may be kept without its links to the history.
+                    boolean isKept = history.kept(node.table(name)).stream().anyMatch(kept -> kept.version() == later.version());
+                    return isKept ? count(name, history.existing(name)) : new Counted(later, report.rows());
                 }
             } catch (AlmanacException _) {
                 // The next copy may know.

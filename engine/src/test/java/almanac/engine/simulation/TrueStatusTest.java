@@ -73,6 +73,27 @@ class TrueStatusTest {
         });
     }
 
+    @Test
+    void descriptionThatRacesAnEditAndAReplaceTellsTheWholeHistory() {
+        Scene.largeForADay(scene -> {
+            scene.passHours(26);
+            scene.replace("", file(2, "1"));
+            scene.put("k0", "a=2");
+            Network.Hold questions = scene.network.holdRequests(Scene.starting("Count-rows"));
+            Network.Hold replies = scene.network.holdReplies(Scene.starting("Count-rows"));
+            var described = scene.front.serve(engine -> engine.tables().describe(TABLE));
+            scene.cluster.within(1000, "a copy is asked", () -> questions.count() > 0);
+            scene.put("k0", "a=3");
+            scene.outside.sleep(200);
+            questions.release();
+            scene.cluster.within(1000, "it has counted", () -> replies.count() > 0);
+            scene.replace("", file(2, "4"));
+            replies.release();
+
+            assertThat(scene.outside.await(described).oldestVersion()).isEqualTo(1);
+        });
+    }
+
     private static long pending(Scene scene, Machine builder) {
         Node node = builder.engine.node();
         return scene.outside.await(
