@@ -282,7 +282,8 @@ public final class Tables {
                     node.catalog().sync();
                     Table later = history.at(name, report.version());
                     // A version that has been replaced meanwhile may be kept without its links to the history.
-                    boolean isKept = history.kept(node.table(name)).stream().anyMatch(kept -> kept.version() == later.version());
+                    boolean isKept =
+                            history.kept(node.table(name)).stream().anyMatch(kept -> kept.version() == later.version());
                     return isKept ? count(name, history.existing(name)) : new Counted(later, report.rows());
                 }
             } catch (AlmanacException _) {
