@@ -77,7 +77,8 @@ final class Undoing {
             return;
         }
         SomeKeys keys = named.where(all::has);
-        List<Trace> traces = keys.tracesAfter(terms.base());
+        // With those of a merge that is undone, since an edit's first end counts.
+        List<Trace> traces = keys.tracesAfter(terms.base() - 1);
         Values notes = keys.find(Run.layers(Overlaid.beneath(replacement.notes(), overlaid.notes())));
         Values held = keys.find(Run.layers(keys.table().snapshot().edits()));
         FileLayer file = replacement.file();
