@@ -18,6 +18,10 @@ Each copy hashes the stripes that it will index itself, for 8 bytes of heap a ro
 | Partitions of 0.9M rows, about the main job's | 56 to 58 | 23 to 25 | 36 to 37 |
 | Of 0.2M rows | 53 to 54 | 24 | 32 to 33 |
 
+**The main job showed no gain from it.** On a quiet machine of 32 cores, with 10,000 tables, it took 9.3, 8.8 and 9.2 s, and 2.6 to 2.9 s of that came after the last byte, where I had expected 1.7.
+The tail had been 2.9 to 3.9 s on that kind of machine, and 2.6 on another, but those runs were not in turn with these. Seven threads for each copy in place of five gave 12.2 (in fresh memory), 9.0 and 9.4 s,
+so five stay. Why the tail didn't shrink has not been traced.
+
 **Wrong guesses.** A profile on crowded cores had put hashing at two thirds of the work, and it is two fifths. I also suspected the 7 MB of a partition's lines of missing the caches, but a quarter of that size gains only 4 ns.
 Of the late part, testing and filling the slots takes 14 ns, loading the lines 7, and copying and checking blocks and lines 5.
 

@@ -192,8 +192,9 @@ public final class Copies {
         failedReads.add(name);
     }
 
-    /** Says that other work of this node met damage somewhere in files that a copy may hold too. */
+    /** Says that other work of this node met damage somewhere in files that a copy or a staging may hold too. Tasks only. */
     public void reportDamage(Set<FileRef> keyed, RowSet rows) {
+        staged.drop(rows);
         for (Copy copy : copies.all()) {
             CopyState.Loaded held = copy.held();
             if (held != null && held.hasAnyOf(keyed, rows)) {

@@ -113,6 +113,10 @@ public final class StagedFiles {
         drop(held -> held.table.equals(table));
     }
 
+    void drop(RowSet set) {
+        drop(held -> held.sets.contains(set));
+    }
+
     private boolean stage(Stage stage) {
         FileRef file = stage.file();
         if (file.isRowFile() && !takesTurn(stage.table(), stage.guard(), YIELD_MILLIS)) {

@@ -19,12 +19,16 @@ import almanac.format.rows.RowSet;
 import almanac.format.rows.Source;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +74,17 @@ public final class OpenRowSets {
     private final Shared<Long, Open> indexed;
     private final Residences residences;
     private final EarlyHashes early;
+    private final Consumer<RowSet> onDamage;
 
     /** The sets that nobody may be using, the one that was used longest ago first. */
     private final SequencedMap<Long, Kept> kept = new LinkedHashMap<>();
 
-    /** @param earlyHashBytes of the heap, for {@link EarlyHashes} */
-    public OpenRowSets(Scheduler scheduler, MappedFiles disk, long earlyHashBytes) {
+    /**
+     * @param earlyHashBytes of the heap, for {@link EarlyHashes}
+     * @param onDamage has the users of a set that may be damaged let go of it
+     */
+    public OpenRowSets(Scheduler scheduler, MappedFiles disk, long earlyHashBytes, Consumer<RowSet> onDamage) {
+        this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;
         early = new EarlyHashes(scheduler, disk, earlyHashBytes);
@@ -205,6 +214,7 @@ public final class OpenRowSets {
                 // A damaged file that a staging holds open would fail every later try too.
                 set.files().forEach(staged::discard);
                 if (e instanceof CorruptFileException) {
+                    suspectAllThatShare(set);
                     throw ErrorCode.UNAVAILABLE.because(
                             "A node's own copy of the table's files is damaged: " + e.getMessage() + ". Try again.");
                 }
@@ -224,20 +234,28 @@ public final class OpenRowSets {
         List<CompletableFuture<MemorySegment>> index =
                 new ArrayList<>(names.stream().map(disk::find).toList());
         settle(index);
+        AtomicBoolean metDamage = new AtomicBoolean();
         int first = partners.firstOf(names.size());
         for (int turn = 0; turn < names.size(); turn++) {
             int partition = (first + turn) % names.size();
             if (index.get(partition).isCompletedExceptionally()) {
                 index.set(
                         partition,
-                        disk.makeWith(
-                                partners.others(),
-                                names.get(partition),
-                                layout.fileBytes(),
-                                output -> IndexWriter.write(rows, layout, partition, early::of, output)));
+                        disk.makeWith(partners.others(), names.get(partition), layout.fileBytes(), output -> {
+                            try {
+                                IndexWriter.write(rows, layout, partition, early::of, output);
+                            } catch (CorruptFileException | InternalError e) {
+                                // The error is how Java reports a mapped page that can't be read.
+                                metDamage.set(true);
+                                throw new CorruptFileException(String.valueOf(e.getMessage()));
+                            }
+                        }));
             }
         }
         settle(index);
+        if (metDamage.get()) {
+            suspectAllThatShare(rows.set());
+        }
         if (rows.set().rows() >= LOGGED_ROWS) {
             LOG.info("The index of {} rows took {} ms", rows.set().rows(), scheduler.monotonicMillis() - startMillis);
         }
@@ -248,6 +266,18 @@ public final class OpenRowSets {
                     .filter(file -> !index.get(file).isCompletedExceptionally())
                     .forEach(file -> disk.release(names.get(file)));
             throw e;
+        }
+    }
+
+    /** A purge leaves most of a set's files to the next, and a file is verified again only once nobody has it open. */
+    private void suspectAllThatShare(RowSet damaged) {
+        Set<FileRef> files = Set.copyOf(damaged.files());
+        for (Open open : indexed.values()) {
+            RowSet other = open.rows().set();
+            if (!Collections.disjoint(files, other.files())) {
+                forget(other);
+                onDamage.accept(other);
+            }
         }
     }
 

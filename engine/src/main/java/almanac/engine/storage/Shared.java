@@ -2,7 +2,9 @@ package almanac.engine.storage;
 
 import almanac.engine.port.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,6 +59,11 @@ final class Shared<K, V> {
     V peek(K key) {
         Open<V> entry = open.get(key);
         return entry != null && entry.value.state() == Future.State.SUCCESS ? entry.value.resultNow() : null;
+    }
+
+    /** All that are open now. */
+    List<V> values() {
+        return open.keySet().stream().map(this::peek).filter(Objects::nonNull).toList();
     }
 
     int size() {

@@ -68,6 +68,17 @@ final class FakeDisk implements MappedFiles {
         sound = true;
     }
 
+    /** Damages the first block of each open row file. */
+    void rotRows() {
+        open.forEach((name, bytes) -> {
+            if (name.startsWith("base/") && RowFile.startsWith(bytes[0])) {
+                bytes[128] ^= 1;
+                files.get(name)[128] ^= 1;
+            }
+        });
+        life.world.hasDamage = true;
+    }
+
     /** Damages a stretch of an open file, in its mapping and on the disk. */
     void rotOne() {
         if (!open.isEmpty()) {
