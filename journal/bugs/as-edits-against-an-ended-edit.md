@@ -1,7 +1,7 @@
-# A file that is saved as edits can conflict with an edit that has ended
+# A file that is saved as edits conflicted with an edit that has ended
 
 Names: try28-1, try28-2
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,16 +13,16 @@ The file got 409 though no edit was held. In try28-1 a restore or an overwriting
 
 ## Cause
 
-`LaterEdits` sees that an edit was held before an upload, and not whether it settled there or was overwritten. And an entry doesn't tell a clear that took a row out from one that found it gone from the file.
+`LaterEdits` saw that an edit was held before an upload, and not whether it settled there or was overwritten. And an entry doesn't tell a clear that took a row out from one that found it gone from the file.
 
 ## Fix
 
-In part. An edit now counts as settled only if it is older than the upload before, which mends the cases of try28-1's script. One that its second upload overwrote still conflicts. Telling those apart needs that upload's rule and file, and try28-2 needs the base's file. Neither was built: a needless 409 is safer than a missed one.
+An edit that has ended counts only while its cell still has its value, so how it ended doesn't matter. A key that had no edit at the base, and whose later edits were cleared, counts as never edited.
 
 ## Cost
 
-None.
+A read of the base's edits for such keys. A put or a deletion that an upload overwrote still conflicts with a file that reverses it, if the row is still there, or still gone.
 
 ## Test
 
-`HandEditsTest.editThatItsFirstUploadOverwroteIsNoConflict` failed before the fix. `editThatItsSecondUploadOverwroteIsNoConflict` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared` are expected to fail.
+`HandEditsTest.editThatItsSecondUploadOverwroteIsNoConflict` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared`.

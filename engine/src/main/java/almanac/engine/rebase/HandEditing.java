@@ -12,6 +12,7 @@ import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
+import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Key;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,9 @@ public final class HandEditing {
     private static final int LISTED_CONFLICTS = 100;
     private static final int LISTED_BYTES = 64 << 10;
 
-    private record Found(Map<Key, Value> held, Map<Key, byte[]> file, Map<Key, LaterEdits.Places> edited) {}
+    /** @param asIfUnedited keys without a row whose edits all came after the base, and have been cleared */
+    private record Found(
+            Map<Key, Value> held, Map<Key, byte[]> file, Map<Key, LaterEdits.Places> edited, Set<Key> asIfUnedited) {}
 
     private final Node node;
     private final TableName name;
@@ -90,11 +94,7 @@ public final class HandEditing {
         for (int from = 0; from < keys.size(); ) {
             List<Key> next = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
             Portions.Portion<Found> portion = portions.next(
-                    next.size(),
-                    (reader, count) -> new Found(
-                            reader.find(Run.layers(table.snapshot().edits()), next.subList(0, count), lane),
-                            node.fileRows().find(reader, FileRows.Source.of(name, table), next.subList(0, count), lane),
-                            laterEdits.ofEarlierUploads(reader, next.subList(0, count), lane)));
+                    next.size(), (reader, count) -> find(reader, next.subList(0, count), laterEdits, lane));
             List<Key> some = next.subList(0, portion.count());
             Found found = portion.rows();
             from += some.size();
@@ -105,7 +105,8 @@ public final class HandEditing {
                             Objects.requireNonNull(changes.get(key)),
                             found.held().get(key),
                             found.file().get(key),
-                            Objects.requireNonNull(found.edited().get(key)));
+                            Objects.requireNonNull(found.edited().get(key)),
+                            found.asIfUnedited().contains(key));
                 }
                 return true;
             });
@@ -118,6 +119,19 @@ public final class HandEditing {
                     .with("conflicts", listed);
         }
         return node.compute(entries::toRun);
+    }
+
+    private Found find(LayerReader reader, List<Key> keys, LaterEdits laterEdits, Lane lane) {
+        Map<Key, Value> held = reader.find(Run.layers(table.snapshot().edits()), keys, lane);
+        Map<Key, byte[]> file = node.fileRows().find(reader, FileRows.Source.of(name, table), keys, lane);
+        List<Key> clearedAway = keys.stream()
+                .filter(key -> held.containsKey(key) && held.get(key).holdsNothing() && file.get(key) == null)
+                .toList();
+        return new Found(
+                held,
+                file,
+                laterEdits.ofEarlierUploads(reader, keys, lane),
+                laterEdits.uneditedAtBase(reader, clearedAway, lane));
     }
 
     private boolean keepsNames(Table end) {
@@ -150,7 +164,8 @@ public final class HandEditing {
             HandEdits.Change change,
             @Nullable Value held,
             byte @Nullable [] stored,
-            LaterEdits.Places edited) {
+            LaterEdits.Places edited,
+            boolean isAsIfUnedited) {
         long version = table.version() + 1;
         Row file = Row.decode(stored, columns.size());
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
@@ -162,7 +177,7 @@ public final class HandEditing {
         // A replace may or may not keep the entry of a cleared key, so that must not count afterwards.
         boolean isForgettable = !entry.holdsAnything()
                 && entry.version() < table.lineage().tenure().version();
-        boolean isDroppedByAFile = now == null && (entry.rowEditedAt() <= base || isForgettable);
+        boolean isDroppedByAFile = now == null && (entry.rowEditedAt() <= base || isForgettable || isAsIfUnedited);
         boolean reversesRow = (now == null) != (after == null)
                 && edited.has(now == null ? Entry.Presence.ABSENT : Entry.Presence.PRESENT);
         Map<Integer, byte[]> patch = new HashMap<>();
@@ -173,7 +188,8 @@ public final class HandEditing {
             if (Objects.equals(mine, cellOf(before, cell)) || (mine != null && sources[cell] < 0)) {
                 continue;
             }
-            boolean isTheirs = (edited.has(cell) && !reversesRow) || !Objects.equals(theirs, cellOf(before, cell));
+            boolean isTheirs =
+                    (edited.has(cell, theirs) && !reversesRow) || !Objects.equals(theirs, cellOf(before, cell));
             if (!isDroppedByAFile && isTheirs && !Objects.equals(theirs, mine)) {
                 contested.add(cell);
             }

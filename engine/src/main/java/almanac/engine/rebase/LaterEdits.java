@@ -1,5 +1,6 @@
 package almanac.engine.rebase;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
@@ -15,14 +16,16 @@ import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.Value;
 import almanac.format.snapshot.Table;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the places of a table that edits after a version have held. Tasks only. */
 final class LaterEdits {
@@ -32,15 +35,20 @@ final class LaterEdits {
     /** Those of one key. */
     final class Places {
         private final Set<Entry.Presence> presences = EnumSet.noneOf(Entry.Presence.class);
-        private final BitSet cells = new BitSet();
+        /** What each was given, or null where that is no longer known. */
+        private final Map<Integer, byte @Nullable []> cells = new HashMap<>();
+
         private long newest = since;
 
         boolean has(Entry.Presence presence) {
             return presences.contains(presence);
         }
 
-        boolean has(int cell) {
-            return cells.get(cell);
+        /** An edit whose value an upload has replaced has nothing left to lose. */
+        boolean has(int cell, @Nullable String present) {
+            byte[] given = cells.get(cell);
+            return cells.containsKey(cell)
+                    && (given == null || present == null || present.equals(new String(given, UTF_8)));
         }
 
         /**
@@ -61,7 +69,7 @@ final class LaterEdits {
             for (int cell = 0; cell < entry.cellVersions().length; cell++) {
                 long version = entry.cellVersions()[cell];
                 if (version > since && version <= until && positions.applyAsInt(cell) >= 0) {
-                    cells.set(positions.applyAsInt(cell));
+                    cells.put(positions.applyAsInt(cell), entry.cells()[cell]);
                 }
             }
         }
@@ -115,15 +123,34 @@ final class LaterEdits {
                     return true;
                 });
             } catch (AlmanacException e) {
-                throw UNREADABLE.contains(e.code())
-                        ? ErrorCode.CONFLICT
-                                .because("Some edits after version " + since
-                                        + " can no longer be read. Export the table again.")
-                                .with("version", table.version())
-                        : e;
+                throw explained(e);
             }
         }
         return found;
+    }
+
+    Set<Key> uneditedAtBase(LayerReader reader, List<Key> keys, Lane lane) {
+        if (keys.isEmpty()) {
+            return Set.of();
+        }
+        try {
+            Map<Key, Value> held = history.reading(
+                    name, since, then -> reader.find(Run.layers(then.snapshot().edits()), keys, lane));
+            return keys.stream()
+                    .filter(key -> !held.containsKey(key) || held.get(key).holdsNothing())
+                    .collect(Collectors.toSet());
+        } catch (AlmanacException e) {
+            throw explained(e);
+        }
+    }
+
+    private AlmanacException explained(AlmanacException failure) {
+        return UNREADABLE.contains(failure.code())
+                ? ErrorCode.CONFLICT
+                        .because(
+                                "Some edits after version " + since + " can no longer be read. Export the table again.")
+                        .with("version", table.version())
+                : failure;
     }
 
     /** For each of its cells, the position in the table as it is, or -1. */

@@ -13,7 +13,6 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.FileChanges;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -225,7 +224,6 @@ class HandEditsTest {
     }
 
     @Test
-    @KnownBug("try28-1")
     void editThatItsSecondUploadOverwroteIsNoConflict() {
         assertIsSavedAfter(scene -> {
             scene.patch("k1", "a=theirs");
@@ -235,12 +233,24 @@ class HandEditsTest {
     }
 
     @Test
-    @KnownBug("try28-2")
     void rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared() {
         assertIsSavedAfter(scene -> {
             scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");
             scene.put("k1", "a=theirs");
             scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k1"));
+        });
+    }
+
+    @Test
+    void rowThatAClearTookOutIsAConflict() {
+        Scene.nightly(scene -> {
+            scene.replace("", FILE);
+            String asEdits = "mode=edits&base=" + scene.put("k4", "a=4", "b=4");
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k4"));
+
+            assertRefused(
+                    ErrorCode.CONFLICT,
+                    () -> scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2", "k3,3,3", "k4,mine,4"));
         });
     }
 
