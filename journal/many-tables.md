@@ -26,3 +26,8 @@ The first run came just after the tables were made and the second after a restar
 | The serving node's heap | 381 MB | 317 MB |
 
 2,000 imitated clients had a p99 of 1.3 s in their first 15 s, which was not traced, and of 5.6 ms in the next.
+
+## What failed
+
+Giving store nodes only a share of the map, as serving nodes have, takes a few lines. But a node checks an unmarked store against the tables' pointers, so a store node with an empty disk
+waited without end where it should have named the cause, and two cases of `EmptyStoresTest` failed. Store nodes need another node's verdict on that first, and still mirror every table.
