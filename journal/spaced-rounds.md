@@ -37,6 +37,8 @@ The hot table waited for two gaps: its first edit was drafted at once, and the n
 Nearly every lookup with a fresh `min_version` arrives before that version. Each woke the engine's thread for a task, which set a timer and slept: about an eighth of a serving node in a profile.
 Now it waits in `AwaitedVersions`, and its task starts when the copy has moved on, or after 100 ms.
 
+Only the fixed gap was timed. The gap that follows the last pack, the late draft and this wait were not, so their own gains are unknown. `spacing.patch` switches each, on b6ea2cae, and `storms.sh` would show what a storm pays.
+
 ## The peak on one table
 
 **Wrong guess:** that puts were held up by the reads of the patches that came with them. `passing-puts.patch` lets a put pass if cached filters show its idempotency key to be new.
