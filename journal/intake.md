@@ -36,7 +36,10 @@ These are single runs of 300M rows on 32 quiet cores. The first row had 100,000 
 | 10 threads, and three slices in flight at the store | 5.2 | 7.8 | Held |
 
 With ten, the parsers were still the limit: they ran on 7.5 cores and waited for 2 more, at 125 ns a row. The event loop was 55% busy, and the machine had 24 of 32 cores busy.
-The default is now 3/8 of the cores, which comparing had already, so its pool is gone. Twelve threads were not timed for this entry.
+The default is now 3/8 of the cores, which comparing had already, so its pool is gone.
+
+**On another machine that gained nothing.** With twelve threads (2ab69b1d, 10,000 tables) the file was sent in 6.1 to 6.5 s, and was live at 9.3, 8.8 and 9.2 s, all within the guards.
+So something else bounds it there, perhaps the store's disk or a serial stage. That was not traced, and the five threads may not have been the only limit in the first row either.
 
 ## What gained nothing, or was not built
 

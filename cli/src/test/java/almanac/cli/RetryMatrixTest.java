@@ -224,7 +224,7 @@ class RetryMatrixTest {
                 && (hadBase || isMerge || test.name().startsWith("undo"));
         if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
-                || isNewPipe
+                || (isNewPipe && test.change() != Change.DROP)
                 || meetsMerge
                 || (isMerge && test.change() == Change.REPLACE)
                 || (test.change() == Change.REPEAT && (isMerge || test.name().startsWith("undo")))) {
