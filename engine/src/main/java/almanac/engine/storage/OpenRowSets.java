@@ -1,5 +1,6 @@
 package almanac.engine.storage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Ids;
@@ -234,6 +235,7 @@ public final class OpenRowSets {
         List<CompletableFuture<MemorySegment>> index =
                 new ArrayList<>(names.stream().map(disk::find).toList());
         settle(index);
+        AtomicInteger made = new AtomicInteger();
         AtomicBoolean metDamage = new AtomicBoolean();
         int first = partners.firstOf(names.size());
         for (int turn = 0; turn < names.size(); turn++) {
@@ -243,7 +245,8 @@ public final class OpenRowSets {
                         partition,
                         disk.makeWith(partners.others(), names.get(partition), layout.fileBytes(), output -> {
                             try {
-                                IndexWriter.write(rows, layout, partition, early::of, output);
+                                made.incrementAndGet();
+IndexWriter.write(rows, layout, partition, early::of, output);
                             } catch (CorruptFileException | InternalError e) {
                                 // The error is how Java reports a mapped page that can't be read.
                                 metDamage.set(true);
@@ -257,7 +260,9 @@ public final class OpenRowSets {
             suspectAllThatShare(rows.set());
         }
         if (rows.set().rows() >= LOGGED_ROWS) {
-            LOG.info("The index of {} rows took {} ms", rows.set().rows(), scheduler.monotonicMillis() - startMillis);
+            LOG.info("The index of {} rows took {} ms. Of its {} partitions {} were made here, and of its {} files {} had been hashed",
+                    rows.set().rows(), scheduler.monotonicMillis() - startMillis, names.size(), made.get(), rows.set().files().size(),
+                    rows.set().files().stream().filter(file -> early.of(file) != null).count());
         }
         try {
             return new IndexedRows(rows, layout, awaitEach(residence, index));
