@@ -1,6 +1,5 @@
 package almanac.engine.storage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Ids;
@@ -29,6 +28,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -246,7 +246,7 @@ public final class OpenRowSets {
                         disk.makeWith(partners.others(), names.get(partition), layout.fileBytes(), output -> {
                             try {
                                 made.incrementAndGet();
-IndexWriter.write(rows, layout, partition, early::of, output);
+                                IndexWriter.write(rows, layout, partition, early::of, output);
                             } catch (CorruptFileException | InternalError e) {
                                 // The error is how Java reports a mapped page that can't be read.
                                 metDamage.set(true);
@@ -260,9 +260,16 @@ IndexWriter.write(rows, layout, partition, early::of, output);
             suspectAllThatShare(rows.set());
         }
         if (rows.set().rows() >= LOGGED_ROWS) {
-            LOG.info("The index of {} rows took {} ms. Of its {} partitions {} were made here, and of its {} files {} had been hashed",
-                    rows.set().rows(), scheduler.monotonicMillis() - startMillis, names.size(), made.get(), rows.set().files().size(),
-                    rows.set().files().stream().filter(file -> early.of(file) != null).count());
+            LOG.info(
+                    "The index of {} rows took {} ms. Of its {} partitions {} were made here, and of its {} files {} had been hashed",
+                    rows.set().rows(),
+                    scheduler.monotonicMillis() - startMillis,
+                    names.size(),
+                    made.get(),
+                    rows.set().files().size(),
+                    rows.set().files().stream()
+                            .filter(file -> early.of(file) != null)
+                            .count());
         }
         try {
             return new IndexedRows(rows, layout, awaitEach(residence, index));
@@ -274,7 +281,7 @@ IndexWriter.write(rows, layout, partition, early::of, output);
         }
     }
 
-    /** A purge leaves most of a set's files to the next, and a file is verified again only once nobody has it open. */
+    /** Two attempts at an upload in parts share files, and a file is verified again only once nobody has it open. */
     private void suspectAllThatShare(RowSet damaged) {
         Set<FileRef> files = Set.copyOf(damaged.files());
         for (Open open : indexed.values()) {
