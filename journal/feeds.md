@@ -53,6 +53,7 @@ as many rows as the last, and stops at the first that differs. A file that lacks
 - That a row which a replace marks as repeated equals the row file's. It equals the row as the differences had it *then*. A merge that removed it afterwards
   broke the count of a difference, in 3 of the first 40 stories with feeds. `Repeats.allowForMerges` now takes such rows out.
 - That a trace from an early round is always harmless. If another merge ended the same edit first, undoing that one didn't bring the edit back. The first end now counts.
+  And if a newer edit took the place over before the commit, an undo dropped that one. A trace now counts only against its own edit. Both showed in about one story of 150.
 - That the simulation would reach repeats. With the count of ended edits left out, so that every unchanged file was a repeat, 48 stories and 24 twins passed. The worked histories failed.
   `FeedHistoriesTest` was written then: 80 of its seeds commit about 1,100 repeats, 800 uploads over other uploads, and 290 undos over them.
 

@@ -174,6 +174,35 @@ class FeedsTest {
     }
 
     @Test
+    void undoKeepsAnEditWhosePlaceAMergeHadMetBeforeIt() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,file");
+            scene.patch("k", "a=first");
+            Network.Hold[] commit = {null};
+            scene.network.watch(message -> {
+                if (commit[0] == null
+                        && message.from().equals("build-1")
+                        && message.what().startsWith("Find-file-rows")) {
+                    commit[0] = scene.network.holdRequests(Scene.starting("Write"));
+                }
+            });
+            CompletableFuture<UploadResult> slow =
+                    scene.outside.spawn(() -> scene.replace(MERGE + "&on_clash=file", "id,a", "k,merged"));
+            scene.cluster.within(
+                    5000, "the merge has done its rounds", () -> commit[0] != null && commit[0].count() > 0);
+            commit[0].stop();
+            scene.patch("k", "a=second");
+            UploadResult other = scene.replace(MERGE, "id,a", "other,1");
+            commit[0].release();
+            scene.outside.await(slow);
+
+            scene.undo(other);
+
+            assertThat(scene.rows()).containsExactly("k,second");
+        });
+    }
+
+    @Test
     void trailForgetsTheKeysThatNoUploadCanAskFor() {
         Scene.large(scene -> {
             scene.replace("", file(3, "1"));

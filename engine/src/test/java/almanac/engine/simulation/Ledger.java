@@ -242,6 +242,7 @@ final class Ledger {
         Replaced.Sizes sizes = new Replaced.Sizes(
                 (isAsSent ? sent : incoming).size().rows(), previous.size().rows(), merges);
         Replaced replaced = new Replaced(ask, table, incoming, sizes, base, way(ask, opening, incoming));
+        replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         if (!options.allowEmpty()
                 && !opening.policy().allowsShrink()
                 && (isAsSent ? sent : replaced.result()).sizeAsSent().isTooSmallAfter(previous.sizeAsSent())) {

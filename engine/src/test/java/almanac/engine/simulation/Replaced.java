@@ -30,6 +30,9 @@ final class Replaced {
     /** The {@link Auditor} sets it at the commit. */
     boolean isRepeat;
 
+    /** A purge at this version, which it outlasted, may have dropped the entries of cleared keys. */
+    long purgedAt;
+
     private final Incoming terms;
     private final Sizes sizes;
 
@@ -100,8 +103,14 @@ final class Replaced {
                     .isEqualTo(changes(before.file(), incoming.file()));
         }
         Map<Count, Long> counts = counts(result.edits());
+        long forgotten = meeting.counted(Count.REBASED).stream()
+                .map(before.edited()::get)
+                .filter(key -> !key.isHeld() && key.editedAt() <= purgedAt)
+                .count();
+        long uncounted = Math.clamp(
+                meeting.counted(Count.REBASED).size() - result.edits().rebased(), 0, forgotten);
         for (Count count : Count.values()) {
-            assertThat(meeting.allows(count, counts.get(count)))
+            assertThat(meeting.allows(count, counts.get(count) + (count == Count.REBASED ? uncounted : 0)))
                     .as("%d for %s, of %s", counts.get(count), count, this)
                     .isTrue();
         }

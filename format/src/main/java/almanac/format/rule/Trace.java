@@ -128,7 +128,9 @@ public record Trace(long mergedAt, List<Ended> ended) {
         boolean holdsRow = true;
         for (Ended edit : ended) {
             boolean isLater = edit.version > undone;
-            if (edit.endedAt <= undone || !(edit.byMerge || isLater) || heldSince(now, edit.place) == edit.version) {
+            // An early round of a merge may have ended an edit that another had taken over by the merge's commit.
+            boolean isRestored = edit.byMerge && heldSince(restored, edit.place) == edit.version;
+            if (edit.endedAt <= undone || !(isRestored || isLater) || heldSince(now, edit.place) == edit.version) {
                 continue;
             }
             if (isLater && (edit.place == Notes.ROW || restored.presence() == Presence.ABSENT)) {
