@@ -87,3 +87,40 @@ idea. But a successor that is registered and not yet started counts as down, so 
 
 A rolling restart refused while any table had one copy, which any write token can ask for. Draining each node would move all its tables. Instead the map names the node that stops next,
 and the balancer gives that node's single copies a second. The restart refuses only if there is no other serving node.
+
+## What went wrong
+
+- A store node won't copy back what it deleted in the last ten minutes, and a dropped stray counted as deleted. Restarts had hidden that. Without them, adding a node and then removing
+  it left objects with two replicas. It was found by reading, after the checker had passed. The simulator's store nodes are fakes, so it could not have shown there.
+- The first run that lost a zone had six pointer nodes, and so five voters and one spare. The spare was in that zone. Single restarts went on, but a restart of all waited for the dead voter.
+  A spare helps only if it is in another zone.
+- One run shared four cores with a checker's cluster, and most edits timed out from its first second. It shows nothing about replacements.
+
+## Runs
+
+One run each, on four cores of a busy machine, so the times are a rough guide. Three zones had two nodes each with the pointer and store roles, beside seven other nodes.
+`pointer_voters` was 3 and `replace_after_seconds` 20. The load was 50 edits and 200 lookups a second, on 500,000 rows. No lookup failed, no saved edit was lost, and nobody acted.
+
+| Event | Took | Longest wait of an edit |
+|---|---|---|
+| A zone is killed, and its voter and two store nodes are replaced | 27 s | 0.19 s |
+| Then each of the two old voters is killed and started | 3.7 and 4.6 s | 0.56 and 0.93 s |
+| Then all that are left are killed and started | 12.7 s | No load |
+| The zone returns with one old disk and one empty, until the verdict is `ok` | 33 s | 2.4 s |
+| In another run, the leader is killed and started while the spare is being called in | 6.8 s to three voters | 5.9 s |
+
+In that last run the restarted node's store stayed unready, waiting for the lost zone, as [described above](#stores-invariants-5-and-7).
+
+The checker broke no promise in two runs. One had `lose_pointer`, `lose_store` and `pointer_alone`. The other had TLS, every role on each node, `replace_store`, `lose_store`, `rolling_restart` and
+`replace_pointer_under_faults`. Edits stalled for up to 7.7 s where a node was paused beside a lost one. Clusters that 0.1.0 and 0.2.0 had made and grown started under this
+build, and replaced a store node.
+
+## Tests that changed
+
+| Test | Was | Is |
+|---|---|---|
+| The checker's `pointer_alone` | A member whose file lists only itself must refuse | It must join the others, since its log names them |
+| `ChangingStoresTest`, `ChangingListTest`, `StoreRemovalTest` | Faults between the restarts of a change | Faults between the reconciler's steps, or around them |
+| Commands from an old cluster.json, and a backup with one | Refused | They work |
+| `PointerChangesTest`, with one of two voters dead | The file was edited | The start is forced |
+| `LeaversTest`, `StoreChangeWatchTest`, and a removal that was refused for its restarts | | Gone with their code |
