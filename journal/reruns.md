@@ -52,3 +52,4 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 `UploadTest.runThatIsKilledBeforeItsPartsKeepsItsBase` killed a run at the probe for the second key, which is gone. It now kills it at the commit by digest, and asserts the same.
 The script clients-3 loses the replies to all POSTs, which now begin with the opening, so its run rightly exits with 7. The matrix's shape `LAST_FILE` covers its case.
 The script grow-1 passed until a replace could meet a later merge. It is now unsure, since it expects a refusal: the rerun keeps its base, commits, and the merge stands.
+A copy of it demands instead that the first run's upload committed once, with base 1 and one rebased merge. That copy is wrong on 0.2.0 and right on b359b824. A tester, also a model, read it and found it as strict.
