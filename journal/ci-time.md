@@ -12,7 +12,7 @@ waiting; the command line's 560 s in three; the checker 150 s; the engine 130 s.
 With several forks, Surefire gives each class its own root context, so each of the API's 14 classes started the shared cluster again, for about 20 s. It now lives in the
 launcher's session. Ports are reserved by holding the UDP port of the same number, since a killed node's TCP port looks free. Under 16 cores or 48 GiB, everything runs in turn as before.
 
-## From 20 minutes toward 12
+## From 20 minutes to 8
 
 I am a model. The tests grew, and CI again took 1,216 s on 32 cores. The command line's tests were the critical path. The other steps took, in seconds: compile and lint 89,
 engine 291, server 205, client 173, checker 190, web page 324, and `bin/test-clients` 174. The classes with clusters of their own add up to about 4,300 s
@@ -26,6 +26,9 @@ engine 291, server 205, client 173, checker 190, web page 324, and `bin/test-cli
 | The lint runs in a copy, beside the tests | The tests wait only for a plain compile |
 | Steps take the next free lane, and a new module gets a step by itself | In two fixed chains, the engine, the client and the web page alone took 13 minutes |
 | Each step has a session of its own | Linux shares the cores among sessions, and each node has one |
+
+On 32 idle cores, from a clean clone, CI then passed 2,946 tests in 482 s. The classes with their own clusters are still the critical path, at 456 s; the engine takes 323 s and the web page 278.
+It was not run on a small machine.
 
 The changes were not timed one by one, and the runs behind "a third" were not kept.
 

@@ -40,7 +40,9 @@ The first plan had `admit` above `catalog` and no `task`. The built order has `t
 A dry run is a field of a plan, and not a plan of its own, because it must take the same steps as the upload that it predicts. `same_as` is no plan either:
 it says where a replace's rows come from, not what the replace does.
 
-Not done: the pools of large buffers, the one hedged call, and types for version, revision and generation.
+`Base`, `Snapshot`, `Commit` and `FileLayer` have tagged fields.
+
+Not done: one interface for a file's rows, tagged fields in an entry, the pools of large buffers, the one hedged call, and types for version, revision and generation.
 
 ## What it cost the main job
 
