@@ -118,6 +118,15 @@ I had guessed that the index would take 0.4 s, from 7M rows on one thread. At 30
 The spike parsed and packed digits in 25 to 32 ns on other cores, and the bare work is about 15. The product is far from that, and its profile is flat: scattering rows to their stripes,
 hashing and gathering a column's bounds each take an eighth of the packing. Two thirds of the time for free text goes to finding symbols.
 
+With the digest, the intake's changes and the spaced rounds, at the full load and in turn with 0.2.0:
+
+| | First byte to live, s | Sent, s | Last byte to live, s | Lookup p99, ms | Within the guards |
+|---|---|---|---|---|---|
+| b63df09d | 23.2, 13.6, 13.3, 13.7, 14.0 | 11.1 to 13.7 | 2.2 to 2.4, and 9.5 once | 11.5, 3.2, 3.0, 2.7, 3.3 | 4 of 5 |
+| b359b824 | 11.2, 10.3, 9.2, 10.2, 10.0 | 6.4 to 7.8 | 2.8 to 3.4 | 7.6, 4.4, 3.9, 5.4, 4.5 | 3 of 5 |
+
+The copies took 103 CPU seconds at the median where they had taken 173, and the builder 59 where it had taken 53. The time after the last byte and the lookups' tail both got worse.
+
 ### Each later change alone
 
 | Change | Before | After | |
