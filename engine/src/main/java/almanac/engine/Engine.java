@@ -92,7 +92,11 @@ public final class Engine {
                 node.settings().cacheBytes());
         // By default an eighth of a serving node's heap.
         rowSets = new OpenRowSets(
-                node.scheduler(), disk, 4 * node.settings().cacheBytes(), set -> reloadCopiesWith(Set.of(), set));
+                node.scheduler(),
+                disk,
+                node.store(),
+                4 * node.settings().cacheBytes(),
+                set -> reloadCopiesWith(Set.of(), set));
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);

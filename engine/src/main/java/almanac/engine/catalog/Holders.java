@@ -2,6 +2,7 @@ package almanac.engine.catalog;
 
 import almanac.engine.cluster.Members;
 import almanac.engine.core.TableName;
+import almanac.format.rows.StripeSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,6 +28,11 @@ public final class Holders {
     /** The nodes that have the rows of the table's file, and fetch those of its next. A copy is whole, so these are all. */
     public List<String> ofFile(TableName table) {
         return all(table);
+    }
+
+    /** What a node is to hold of a file in so many shards. */
+    public StripeSet stripesOf(TableName table, String node, int shards) {
+        return all(table).contains(node) ? StripeSet.ALL : StripeSet.NONE;
     }
 
     public List<String> liveOfFile(TableName table) {

@@ -29,14 +29,16 @@ public record CopyFiles(
                 .filter(file -> file.address() instanceof Address.Stored)
                 .toList();
         stored.forEach(file -> keyed.acquire(file, MappedFiles.Route.STORE));
-        IndexedRows own = loaded.view().rows();
-        IndexedRows rows = own == null ? null : sets.acquireIfOpen(own.set().id());
+        IndexedRows rows = loaded.view().rows();
+        if (rows != null) {
+            sets.acquireAgain(rows);
+        }
         try {
             return read.get();
         } finally {
             stored.forEach(keyed::release);
             if (rows != null) {
-                sets.release(rows.set());
+                sets.release(rows);
             }
         }
     }
@@ -54,8 +56,8 @@ public record CopyFiles(
         }
         IndexedRows rows = before.view().rows();
         if (rows != null && !rows.equals(now.view().rows())) {
-            sets.keep(rows.set(), OLD_ROWS_MILLIS);
-            sets.release(rows.set());
+            sets.keep(rows, OLD_ROWS_MILLIS);
+            sets.release(rows);
         }
     }
 
@@ -68,7 +70,7 @@ public record CopyFiles(
             IndexedRows rows = held.view().rows();
             if (rows != null) {
                 sets.forget(rows.set());
-                sets.release(rows.set());
+                sets.release(rows);
             }
         }
         copy.published.raise();

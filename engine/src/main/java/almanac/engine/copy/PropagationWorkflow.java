@@ -16,6 +16,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
@@ -94,11 +95,13 @@ final class PropagationWorkflow {
                     .flatMap(layer -> layer.files().files().stream())
                     .filter(file -> !heldFiles.containsKey(file))
                     .toList();
-            scheduler.await(openFiles.requireRoomFor(lacking, bringsRows && !sets.isOpen(set) ? set : RowSet.EMPTY));
+            scheduler.await(openFiles.requireRoomFor(
+                    lacking, bringsRows && !sets.isOpen(set, StripeSet.ALL) ? set : RowSet.EMPTY));
         }
         CompletableFuture<IndexedRows> opening = bringsRows
                 ? sets.acquire(
                         set,
+                        StripeSet.ALL,
                         table.hash(),
                         OpenRowSets.Partners.NONE,
                         () -> from.routes().plan(copy.name, set.files()))
@@ -119,7 +122,7 @@ final class PropagationWorkflow {
                 scheduler.sleep(full ? 0 : Loads.RETRY_MILLIS * 50);
                 fetches.keySet().forEach(openFiles::release);
                 if (bringsRows) {
-                    sets.release(set);
+                    sets.release(set, StripeSet.ALL);
                 }
             });
             throw e;

@@ -14,6 +14,7 @@ import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -133,17 +134,17 @@ public final class StagedFiles {
             }
             return await(held, opening);
         }
-        CompletableFuture<?> opening =
-                sets.acquireFile(file, new KeyHash(stage.seed()), stage.route(), routes.partners(stage.table()));
+        CompletableFuture<?> opening = sets.acquireFile(
+                file, StripeSet.ALL, new KeyHash(stage.seed()), stage.route(), routes.partners(stage.table()));
         if (!held.rowFiles.add(file)) {
-            sets.releaseFile(file);
+            sets.releaseFile(file, StripeSet.ALL);
         }
         return await(held, opening);
     }
 
     /** The upload that is ready to commit goes before one that is still arriving. */
     private boolean index(Index index) {
-        if (!sets.isOpen(index.set()) && !takesTurn(index.table(), index.guard(), 0)) {
+        if (!sets.isOpen(index.set(), StripeSet.ALL) && !takesTurn(index.table(), index.guard(), 0)) {
             return false;
         }
         Held held = heldFor(index.table(), index.guard());
@@ -155,6 +156,7 @@ public final class StagedFiles {
                 held,
                 sets.acquire(
                         index.set(),
+                        StripeSet.ALL,
                         new KeyHash(index.seed()),
                         routes.partners(index.table()),
                         () -> routes.plan(index.table(), index.set().files())));
@@ -211,13 +213,13 @@ public final class StagedFiles {
     private void release(Held held) {
         held.keyed.forEach(files::release);
         held.keyed.clear();
-        held.sets.forEach(sets::release);
+        held.sets.forEach(set -> sets.release(set, StripeSet.ALL));
         held.sets.clear();
         dropRowFiles(held);
     }
 
     private void dropRowFiles(Held held) {
-        held.rowFiles.forEach(sets::releaseFile);
+        held.rowFiles.forEach(file -> sets.releaseFile(file, StripeSet.ALL));
         held.rowFiles.clear();
     }
 }

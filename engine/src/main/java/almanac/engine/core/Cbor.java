@@ -9,6 +9,7 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.FileLayer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
@@ -46,6 +47,7 @@ public final class Cbor {
             .addModule(binary(FileSet.class, FileSet::encode, FileSet::decode))
             .addModule(binary(FileLayer.class, FileLayer::encode, FileLayer::decode))
             .addModule(binary(RowSet.class, RowSet::encode, RowSet::decode))
+            .addModule(binary(StripeSet.class, StripeSet::encode, StripeSet::decode))
             .addModule(binary(Keys.class, Keys::encode, Keys::decode))
             .addModule(binary(Rows.class, Rows::encode, Rows::decode))
             .addModule(binary(Run.class, Run::encode, Run::decode))

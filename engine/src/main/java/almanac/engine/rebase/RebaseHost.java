@@ -12,7 +12,9 @@ import almanac.engine.storage.Nearby;
 import almanac.engine.task.Permits;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Snapshot;
@@ -106,7 +108,10 @@ public final class RebaseHost {
                 .toList();
         int memoryBytes = node.sizes().runFileBytes();
         try (Charge _ = budget.charge(SHARE, Math.min(memoryBytes, budget.bytes() / 4 / AT_ONCE));
-                Nearby nearby = local.borrow(round.files(), sets)) {
+                Nearby nearby = local.borrow(
+                        round.files(),
+                        sets,
+                        StripeSet.of(new Slice(round.partitionBits(node.sizes()), meet.partition())))) {
             if (nearby.rows().size() < sets.size()) {
                 throw ErrorCode.UNAVAILABLE.because("No copy of " + meet.table() + " has those rows now.");
             }

@@ -15,6 +15,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.view.TableView;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,7 +85,10 @@ public final class LocalTables {
 
         /** Keeps its row files on this node's disk for the next use. */
         public void keep(long millis) {
-            sets.keep(set, millis);
+            IndexedRows rows = view().rows();
+            if (rows != null) {
+                sets.keep(rows, millis);
+            }
         }
 
         /** The files stay open for the work that is under way. */
@@ -104,7 +108,7 @@ public final class LocalTables {
             held.keySet().forEach(files::release);
             held.clear();
             if (!set.isEmpty()) {
-                sets.release(set);
+                sets.release(set, StripeSet.ALL);
             }
         }
     }
@@ -114,8 +118,8 @@ public final class LocalTables {
         sets.forget(set);
     }
 
-    /** Those of the files and row sets that are open here anyway. */
-    public Nearby borrow(List<FileRef> keyed, List<RowSet> rowSets) {
+    /** Those of the files and row sets that are open here anyway, the latter with at least these stripes. */
+    public Nearby borrow(List<FileRef> keyed, List<RowSet> rowSets, StripeSet stripes) {
         Map<FileRef, KeyedFile> open = new LinkedHashMap<>();
         for (FileRef file : keyed) {
             KeyedFile found = files.acquireIfOpen(file);
@@ -124,23 +128,23 @@ public final class LocalTables {
             }
         }
         List<IndexedRows> rows = rowSets.stream()
-                .map(set -> sets.acquireIfOpen(set.id()))
+                .map(set -> sets.acquireIfOpen(set.id(), stripes))
                 .filter(Objects::nonNull)
                 .toList();
         return new Nearby(open, rows, () -> {
             open.keySet().forEach(files::release);
-            rows.forEach(each -> sets.release(each.set()));
+            rows.forEach(sets::release);
         });
     }
 
     public boolean isAtHand(RowSet set) {
-        return sets.isOpen(set);
+        return sets.isOpen(set, StripeSet.ALL);
     }
 
     /** The layers come newest first, and the row files lie beneath them. */
     public Local open(Schema schema, KeyHash hash, List<Layer> layers, RowSet set) {
         Local local = new Local(set);
-        CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, hash);
+        CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, StripeSet.ALL, hash);
         try {
             layers.forEach(layer -> layer.files()
                     .files()

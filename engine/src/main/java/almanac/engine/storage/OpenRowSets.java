@@ -6,6 +6,7 @@ import almanac.engine.catalog.Ids;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
+import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
@@ -17,6 +18,7 @@ import almanac.format.rows.IndexedRows;
 import almanac.format.rows.OpenRows;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.Source;
+import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The row sets that a node has at hand: their files, and the index that it has made of them. Tasks only.
+ * The row sets that a node has at hand: their files, and the index that it has made of them. It may hold a set for
+ * several choices of stripes at once, as while a shard moves. Tasks only.
  */
 public final class OpenRowSets {
     private static final Logger LOG = LoggerFactory.getLogger(OpenRowSets.class);
@@ -61,45 +65,65 @@ public final class OpenRowSets {
         }
     }
 
-    private record Open(IndexedRows rows, Residence residence) {}
+    private record Holding(RowSet set, StripeSet stripes) {
+        static Holding of(IndexedRows rows) {
+            return new Holding(rows.set(), rows.stripes());
+        }
 
-    private record Kept(RowSet set, long untilMillis) {}
+        List<OpenRowFiles.Kept> files() {
+            return set.files().stream()
+                    .map(file -> new OpenRowFiles.Kept(file, stripes))
+                    .toList();
+        }
+
+        long bytes() {
+            return stripes.partOf(set.copyBytes());
+        }
+    }
+
+    private record Open(IndexedRows rows, Residence residence) {}
 
     private final Scheduler scheduler;
     private final MappedFiles disk;
-    private final Shared<FileRef, MemorySegment> mapped;
+    private final OpenRowFiles mapped;
 
     /** The files that are held ahead of their set. Each counts as one user of its mapping. */
-    private final Shared<FileRef, MemorySegment> staged;
+    private final Shared<OpenRowFiles.Kept, MemorySegment> staged;
 
-    private final Shared<Long, Open> indexed;
+    private final Shared<Holding, Open> indexed;
+
+    /** Those that are open, by their sets' ids. */
+    private final Map<Long, List<IndexedRows>> byId = new HashMap<>();
+
     private final Residences residences;
     private final EarlyHashes early;
     private final Consumer<RowSet> onDamage;
 
-    /** The sets that nobody may be using, the one that was used longest ago first. */
-    private final SequencedMap<Long, Kept> kept = new LinkedHashMap<>();
+    /** The sets that nobody may be using, the one that was used longest ago first, each with the time until which it is kept. */
+    private final SequencedMap<Holding, Long> kept = new LinkedHashMap<>();
 
     /**
      * @param earlyHashBytes of the heap, for {@link EarlyHashes}
      * @param onDamage has the users of a set that may be damaged let go of it
      */
-    public OpenRowSets(Scheduler scheduler, MappedFiles disk, long earlyHashBytes, Consumer<RowSet> onDamage) {
+    public OpenRowSets(
+            Scheduler scheduler, MappedFiles disk, ObjectStore store, long earlyHashBytes, Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;
         early = new EarlyHashes(scheduler, disk, earlyHashBytes);
         residences = new Residences(scheduler, disk.memory());
-        mapped = new Shared<>(scheduler, (file, _) -> disk.release(file));
+        mapped = new OpenRowFiles(scheduler, disk, store);
         staged = new Shared<>(scheduler, (file, _) -> {
-            early.forget(file);
+            early.forget(file.file());
             mapped.release(file);
         });
-        indexed = new Shared<>(scheduler, (_, open) -> {
-            IndexedRows rows = open.rows();
+        indexed = new Shared<>(scheduler, (holding, open) -> {
+            byId.computeIfPresent(
+                    holding.set().id(), (_, all) -> all.remove(open.rows()) && all.isEmpty() ? null : all);
             residences.remove(open.residence());
-            indexNames(rows.set(), rows.layout()).forEach(disk::release);
-            rows.set().files().forEach(mapped::release);
+            indexNames(holding, open.rows().layout()).forEach(disk::release);
+            holding.files().forEach(mapped::release);
         });
     }
 
@@ -109,41 +133,42 @@ public final class OpenRowSets {
                 scheduler,
                 "let go of row files",
                 1000,
-                () -> List.copyOf(kept.values()).stream()
-                        .filter(held -> held.untilMillis() <= scheduler.monotonicMillis())
-                        .forEach(held -> forget(held.set())));
+                () -> forgetIf(holding -> requireNonNull(kept.get(holding)) <= scheduler.monotonicMillis()));
     }
 
     /** Gets one file of a set ready. Each call is matched by one {@link #releaseFile}, even if the future fails. */
-    public CompletableFuture<?> acquireFile(FileRef file, KeyHash hash, Route route, Partners partners) {
-        return staged.acquire(file, () -> stage(file, hash, route, partners));
+    public CompletableFuture<?> acquireFile(
+            FileRef file, StripeSet stripes, KeyHash hash, Route route, Partners partners) {
+        OpenRowFiles.Kept wanted = new OpenRowFiles.Kept(file, stripes);
+        return staged.acquire(wanted, () -> stage(wanted, hash, route, partners));
     }
 
-    public void releaseFile(FileRef file) {
-        staged.release(file);
+    public void releaseFile(FileRef file, StripeSet stripes) {
+        staged.release(new OpenRowFiles.Kept(file, stripes));
     }
 
     /**
      * Each call is matched by one {@link #release}, even if the future fails.
      *
+     * @param stripes whole shards of the set
      * @param routes for all its files, in the order in which to fetch those that aren't here
      */
     public CompletableFuture<IndexedRows> acquire(
-            RowSet set, KeyHash hash, Partners partners, Supplier<Map<FileRef, Route>> routes) {
-        return indexed.acquire(set.id(), () -> scheduler.spawn(() -> open(set, hash, partners, routes.get())))
+            RowSet set, StripeSet stripes, KeyHash hash, Partners partners, Supplier<Map<FileRef, Route>> routes) {
+        Holding holding = new Holding(set, stripes);
+        return indexed.acquire(holding, () -> scheduler.spawn(() -> open(holding, hash, partners, routes.get())))
                 .thenApply(Open::rows);
     }
 
     /** As {@link #acquire}, from the store, after making room among the sets that are only kept. */
-    public CompletableFuture<IndexedRows> acquire(RowSet set, KeyHash hash) {
-        return acquire(set, hash, Partners.NONE, () -> {
-            long keptBytes = kept.values().stream()
-                    .mapToLong(held -> held.set().copyBytes())
-                    .sum();
+    public CompletableFuture<IndexedRows> acquire(RowSet set, StripeSet stripes, KeyHash hash) {
+        return acquire(set, stripes, hash, Partners.NONE, () -> {
+            long keptBytes = kept.keySet().stream().mapToLong(Holding::bytes).sum();
             long roomBytes = (disk.usableBytes() + keptBytes) / 2;
-            while (!kept.isEmpty() && keptBytes + set.copyBytes() > roomBytes) {
-                keptBytes -= kept.firstEntry().getValue().set().copyBytes();
-                forget(kept.firstEntry().getValue().set());
+            while (!kept.isEmpty() && keptBytes + stripes.partOf(set.copyBytes()) > roomBytes) {
+                Holding oldest = kept.pollFirstEntry().getKey();
+                keptBytes -= oldest.bytes();
+                indexed.release(oldest);
             }
             Map<FileRef, Route> routes = new LinkedHashMap<>();
             set.files().forEach(file -> routes.put(file, Route.STORE));
@@ -151,69 +176,92 @@ public final class OpenRowSets {
         });
     }
 
-    /** Null, with nothing to release, unless the set is open now. */
-    public @Nullable IndexedRows acquireIfOpen(long id) {
-        Open open = indexed.peek(id);
-        if (open == null) {
-            return null;
+    /** Null, with nothing to release, unless the set is open now with at least these stripes. */
+    public @Nullable IndexedRows acquireIfOpen(long id, StripeSet needed) {
+        for (IndexedRows rows : byId.getOrDefault(id, List.of())) {
+            if (rows.stripes().holdsAll(needed) && isOpen(rows.set(), rows.stripes())) {
+                acquireAgain(rows);
+                return rows;
+            }
         }
-        indexed.acquire(id, CompletableFuture::new);
-        return open.rows();
+        return null;
+    }
+
+    /** For rows that the caller has acquired. It is matched by one more {@link #release}. */
+    public void acquireAgain(IndexedRows rows) {
+        indexed.acquire(Holding.of(rows), CompletableFuture::new);
     }
 
     /** Of rows that the caller has acquired. */
     public Residence residenceOf(IndexedRows rows) {
-        return requireNonNull(indexed.peek(rows.set().id())).residence();
+        return requireNonNull(indexed.peek(Holding.of(rows))).residence();
     }
 
     public Residences residences() {
         return residences;
     }
 
-    public boolean isOpen(RowSet set) {
-        return indexed.peek(set.id()) != null;
+    public boolean isOpen(RowSet set, StripeSet stripes) {
+        return indexed.peek(new Holding(set, stripes)) != null;
     }
 
-    public void release(RowSet set) {
-        indexed.release(set.id());
+    public void release(RowSet set, StripeSet stripes) {
+        indexed.release(new Holding(set, stripes));
     }
 
-    /** Keeps a set that is open for at least so long, unless the disk is needed for another. */
-    public void keep(RowSet set, long millis) {
-        Kept before = kept.remove(set.id());
-        if (before != null || acquireIfOpen(set.id()) != null) {
-            long untilMillis = scheduler.monotonicMillis() + millis;
-            kept.putLast(
-                    set.id(),
-                    new Kept(set, before == null ? untilMillis : Math.max(untilMillis, before.untilMillis())));
+    public void release(IndexedRows rows) {
+        indexed.release(Holding.of(rows));
+    }
+
+    /** Keeps rows that the caller has acquired for at least so long, unless the disk is needed for others. */
+    public void keep(IndexedRows rows, long millis) {
+        Long before = kept.remove(Holding.of(rows));
+        if (before == null) {
+            acquireAgain(rows);
         }
+        long untilMillis = scheduler.monotonicMillis() + millis;
+        kept.putLast(Holding.of(rows), before == null ? untilMillis : Math.max(untilMillis, before));
     }
 
-    /** Ends a {@link #keep}. */
+    /** Ends every {@link #keep} of a set. */
     public void forget(RowSet set) {
-        if (kept.remove(set.id()) != null) {
-            release(set);
+        forgetIf(holding -> holding.set().equals(set));
+    }
+
+    private void forgetIf(Predicate<Holding> isOver) {
+        for (Holding holding : kept.keySet().stream().filter(isOver).toList()) {
+            kept.remove(holding);
+            indexed.release(holding);
         }
     }
 
-    private Open open(RowSet set, KeyHash hash, Partners partners, Map<FileRef, Route> routes) {
+    private Open open(Holding holding, KeyHash hash, Partners partners, Map<FileRef, Route> routes) {
+        RowSet set = holding.set();
         Map<FileRef, CompletableFuture<MemorySegment>> files = new HashMap<>();
-        routes.forEach((file, route) -> files.put(file, map(file, hash, route)));
+        routes.forEach((file, route) ->
+                files.put(file, map(new OpenRowFiles.Kept(file, holding.stripes()), hash, route)));
+        List<OpenRowFiles.Kept> wanted = holding.files();
         try {
             Residence residence = new Residence(disk.memory());
-            List<Source> sources = awaitEach(
+            List<Source> mappings = awaitEach(
                     residence,
                     set.files().stream()
                             .map(file -> requireNonNull(files.get(file)))
                             .toList());
             try {
-                IndexedRows rows =
-                        index(scheduler.computed(() -> new OpenRows(set, hash, sources)), partners, residence);
+                OpenRows unindexed = scheduler.computed(() -> new OpenRows(
+                        set,
+                        hash,
+                        IntStream.range(0, wanted.size())
+                                .mapToObj(file -> wanted.get(file).over(mappings.get(file)))
+                                .toList()));
+                IndexedRows rows = index(unindexed, holding.stripes(), partners, residence);
                 residences.add(residence);
+                byId.computeIfAbsent(set.id(), _ -> new ArrayList<>()).add(rows);
                 return new Open(rows, residence);
             } catch (RuntimeException | Error e) {
                 // A damaged file that a staging holds open would fail every later try too.
-                set.files().forEach(staged::discard);
+                wanted.forEach(staged::discard);
                 if (e instanceof CorruptFileException) {
                     suspectAllThatShare(set);
                     throw ErrorCode.UNAVAILABLE.because(
@@ -222,16 +270,17 @@ public final class OpenRowSets {
                 throw e;
             }
         } catch (RuntimeException | Error e) {
-            set.files().forEach(mapped::release);
+            wanted.forEach(mapped::release);
             throw e;
         }
     }
 
-    private IndexedRows index(OpenRows rows, Partners partners, Residence residence) {
+    private IndexedRows index(OpenRows rows, StripeSet stripes, Partners partners, Residence residence) {
         early.stop(rows.set());
         long startMillis = scheduler.monotonicMillis();
         IndexLayout layout = new IndexLayout(rows);
-        List<String> names = indexNames(rows.set(), layout);
+        List<Integer> partitions = stripes.shards(layout.partitions());
+        List<String> names = indexNames(new Holding(rows.set(), stripes), layout);
         List<CompletableFuture<MemorySegment>> index =
                 new ArrayList<>(names.stream().map(disk::find).toList());
         settle(index);
@@ -239,20 +288,18 @@ public final class OpenRowSets {
         AtomicBoolean metDamage = new AtomicBoolean();
         int first = partners.firstOf(names.size());
         for (int turn = 0; turn < names.size(); turn++) {
-            int partition = (first + turn) % names.size();
-            if (index.get(partition).isCompletedExceptionally()) {
-                index.set(
-                        partition,
-                        disk.makeWith(partners.others(), names.get(partition), layout.fileBytes(), output -> {
-                            try {
-                                made.incrementAndGet();
-                                IndexWriter.write(rows, layout, partition, early::of, output);
-                            } catch (CorruptFileException | InternalError e) {
-                                // The error is how Java reports a mapped page that can't be read.
-                                metDamage.set(true);
-                                throw new CorruptFileException(String.valueOf(e.getMessage()));
-                            }
-                        }));
+            int place = (first + turn) % names.size();
+            if (index.get(place).isCompletedExceptionally()) {
+                index.set(place, disk.makeWith(partners.others(), names.get(place), layout.fileBytes(), output -> {
+                    try {
+                        made.incrementAndGet();
+                        IndexWriter.write(rows, layout, partitions.get(place), early::of, output);
+                    } catch (CorruptFileException | InternalError e) {
+                        // The error is how Java reports a mapped page that can't be read.
+                        metDamage.set(true);
+                        throw new CorruptFileException(String.valueOf(e.getMessage()));
+                    }
+                }));
             }
         }
         settle(index);
@@ -272,7 +319,7 @@ public final class OpenRowSets {
                             .count());
         }
         try {
-            return new IndexedRows(rows, layout, awaitEach(residence, index));
+            return new IndexedRows(rows, layout, stripes, awaitEach(residence, index));
         } catch (RuntimeException | Error e) {
             IntStream.range(0, names.size())
                     .filter(file -> !index.get(file).isCompletedExceptionally())
@@ -293,17 +340,20 @@ public final class OpenRowSets {
         }
     }
 
-    private CompletableFuture<MemorySegment> map(FileRef file, KeyHash hash, Route route) {
+    private CompletableFuture<MemorySegment> map(OpenRowFiles.Kept file, KeyHash hash, Route route) {
         residences.noteNewFile();
-        return mapped.acquire(file, () -> disk.openRows(file, hash, route));
+        return mapped.acquire(file, hash, route);
     }
 
-    private CompletableFuture<MemorySegment> stage(FileRef file, KeyHash hash, Route route, Partners partners) {
+    private CompletableFuture<MemorySegment> stage(
+            OpenRowFiles.Kept file, KeyHash hash, Route route, Partners partners) {
         CompletableFuture<MemorySegment> opening = map(file, hash, route);
         return scheduler.spawn(() -> {
             try {
                 MemorySegment mapping = scheduler.await(opening);
-                early.begin(file, mapping, hash, partners);
+                if (file.stripes().isAll()) {
+                    early.begin(file.file(), mapping, hash, partners);
+                }
                 return mapping;
             } catch (RuntimeException | Error e) {
                 mapped.release(file);
@@ -322,9 +372,13 @@ public final class OpenRowSets {
                 .handle((_, _) -> true));
     }
 
-    private static List<String> indexNames(RowSet set, IndexLayout layout) {
-        return IntStream.range(0, layout.partitions())
-                .mapToObj(file -> "index/" + Ids.text(set.id()) + "/" + Ids.text(layout.id()) + "/" + file)
+    /** A name is open only once, so it has the stripes too, though a partition's bytes don't depend on them. */
+    private static List<String> indexNames(Holding holding, IndexLayout layout) {
+        StripeSet stripes = holding.stripes();
+        String prefix = "index/" + Ids.text(holding.set().id()) + "/" + Ids.text(layout.id()) + "/"
+                + (stripes.isAll() ? "" : Ids.text(stripes.id()) + "/");
+        return stripes.shards(layout.partitions()).stream()
+                .map(partition -> prefix + partition)
                 .toList();
     }
 }

@@ -16,6 +16,7 @@ import almanac.format.keyed.Slice;
 import almanac.format.rows.DuplicateList;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.view.TableView;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
@@ -103,14 +104,14 @@ public final class RowSetHost {
             onDamage.accept(subject.table());
             throw ErrorCode.UNAVAILABLE.because("A node's copy of " + subject.table() + " is damaged. Try again.");
         } finally {
-            sets.release(rows.set());
+            sets.release(rows);
         }
     }
 
     private IndexedRows acquire(Subject subject) {
         RowSet set = subject.files();
         if (set == null) {
-            IndexedRows rows = sets.acquireIfOpen(subject.id());
+            IndexedRows rows = sets.acquireIfOpen(subject.id(), StripeSet.ALL);
             if (rows == null) {
                 throw ErrorCode.UNAVAILABLE.because(
                         "No copy of " + subject.table() + " has those rows now. Try again.");
@@ -118,11 +119,11 @@ public final class RowSetHost {
             return rows;
         }
         try {
-            IndexedRows rows = scheduler.await(sets.acquire(set, new KeyHash(subject.seed())));
-            sets.keep(set, keptMillis);
+            IndexedRows rows = scheduler.await(sets.acquire(set, StripeSet.ALL, new KeyHash(subject.seed())));
+            sets.keep(rows, keptMillis);
             return rows;
         } catch (RuntimeException e) {
-            sets.release(set);
+            sets.release(set, StripeSet.ALL);
             throw e;
         }
     }

@@ -32,6 +32,22 @@ public record Keys(byte[] bytes, int[] ends) {
         return new Keys(bytes, Arrays.copyOf(ends, count));
     }
 
+    /** Those at some places. */
+    public Keys at(int[] places) {
+        int[] someEnds = new int[places.length];
+        int size = 0;
+        for (int index = 0; index < places.length; index++) {
+            size += length(places[index]);
+            someEnds[index] = size;
+        }
+        byte[] some = new byte[size];
+        for (int index = 0; index < places.length; index++) {
+            int length = length(places[index]);
+            System.arraycopy(bytes, start(places[index]), some, someEnds[index] - length, length);
+        }
+        return new Keys(some, someEnds);
+    }
+
     public int count() {
         return ends.length;
     }

@@ -47,11 +47,9 @@ public final class DuplicateList {
 
     /** Of the slices in which a set's duplicates are read. Each lies within one partition. */
     public static int sliceBits(RowSet set) {
-        return Math.min(
-                HASH_BITS,
-                Math.max(
-                        Slice.bitsToSplit(set.rows(), SLICE_ROWS),
-                        Slice.bitsToSplit(set.recordBytes(), SLICE_RECORD_BYTES)));
+        int forSize = Math.max(
+                Slice.bitsToSplit(set.rows(), SLICE_ROWS), Slice.bitsToSplit(set.recordBytes(), SLICE_RECORD_BYTES));
+        return Math.clamp(forSize, IndexLayout.partitionBitsOf(set), HASH_BITS);
     }
 
     /** Another row has the key of that slot, which counts through all the lines. A key's rows come in order. */

@@ -52,17 +52,21 @@ public final class IndexLayout {
             salts = (salts + rows.frame(frame).frame().salt()) * 0xbf58476d1ce4e5b9L;
         }
         salt = salts;
-        partitionBits = Math.min(
-                Stripes.BITS,
-                Math.max(
-                        Slice.bitsToSplit(rows.set().rows(), PARTITION_ROWS),
-                        Slice.bitsToSplit(rows.set().recordBytes(), PARTITION_RECORD_BYTES)));
+        partitionBits = partitionBitsOf(rows.set());
         positionBits = Math.max(leastPositionBits, Words.width(rows.positions()));
         slots = Math.min(MAX_SLOTS, CHECKED_BYTES * Byte.SIZE / (Byte.SIZE + LEAST_MORE_BITS + positionBits));
         entryBits = CHECKED_BYTES * Byte.SIZE / slots - Byte.SIZE;
         double keys = (double) rows.set().rows() / partitions();
         // However few the rows, chance never fills a partition.
         lines = (int) Math.ceil(Math.max(keys / LOAD, keys + 12 * Math.sqrt(keys) + 32) / slots);
+    }
+
+    /** A partition lies within one shard. */
+    static int partitionBitsOf(RowSet set) {
+        int forSize = Math.max(
+                Slice.bitsToSplit(set.rows(), PARTITION_ROWS),
+                Slice.bitsToSplit(set.recordBytes(), PARTITION_RECORD_BYTES));
+        return Math.clamp(forSize, Integer.numberOfTrailingZeros(set.shards()), Stripes.BITS);
     }
 
     static long expectedBytes(long rows) {

@@ -3,25 +3,54 @@ package almanac.format.rows;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.Slice;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /**
- * A {@link RowSet} with its files and its index at hand. Any thread may use it. Every byte on which an answer rests is
+ * A {@link RowSet} with its files and its index at hand, for all stripes or for some. A read of another throws {@link
+ * MissingShardException}. Any thread may use it. Every byte on which an answer rests is
  * copied and checked, and a read that meets damage throws {@link CorruptFileException}.
  */
 public final class IndexedRows {
+    /** Stands for the partitions that aren't here, so that a lookup needs no test of its own. */
+    private static final Source MISSING = new Source() {
+        @Override
+        public long size() {
+            return 0;
+        }
+
+        @Override
+        public int expect(long offset, int length) {
+            throw new MissingShardException();
+        }
+
+        @Override
+        public void copy(long offset, byte[] target, int at, int length) {
+            throw new MissingShardException();
+        }
+    };
+
     private final OpenRows rows;
     private final IndexLayout layout;
+    private final StripeSet stripes;
     private final Source[] index;
 
-    /** Each partition has its file. */
-    public IndexedRows(OpenRows rows, IndexLayout layout, List<? extends Source> indexFiles) {
+    /** Each partition of these stripes has its file, in order. */
+    public IndexedRows(OpenRows rows, IndexLayout layout, StripeSet stripes, List<? extends Source> indexFiles) {
         if (indexFiles.stream().anyMatch(file -> file.size() < layout.fileBytes())) {
             throw new CorruptFileException("a table's index has been cut short");
         }
         this.rows = rows;
         this.layout = layout;
-        this.index = indexFiles.toArray(new Source[0]);
+        this.stripes = stripes;
+        index = new Source[layout.partitions()];
+        Arrays.fill(index, MISSING);
+        Iterator<? extends Source> files = indexFiles.iterator();
+        stripes.shards(layout.partitions()).forEach(partition -> index[partition] = files.next());
+    }
+
+    public StripeSet stripes() {
+        return stripes;
     }
 
     public RowSet set() {
@@ -44,10 +73,13 @@ public final class IndexedRows {
 
     /** The records of the {@link Duplicate}s in a slice of {@link DuplicateList#sliceBits}, in key order. */
     public byte[] duplicates(Slice slice) {
+        if (!stripes.holds(slice.firstHash())) {
+            throw new MissingShardException();
+        }
         return DuplicateList.read(rows, layout, index[layout.partition(slice.firstHash())], slice);
     }
 
-    /** Whether any key is in several rows. */
+    /** Whether any key of its stripes is in several rows. */
     public boolean repeatsKeys() {
         return Arrays.stream(index).anyMatch(file -> file.size() > layout.fileBytes());
     }

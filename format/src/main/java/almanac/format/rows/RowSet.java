@@ -2,13 +2,15 @@ package almanac.format.rows;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.codec.Stripes;
 import almanac.format.keyed.FileRef;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link RowFile}s of one upload, in the order of their rows. Their index is not stored: a node that needs one makes it.
+ * The {@link RowFile}s of one upload, in the order of their rows, and the number of shards in which they are served. Their
+ * index is not stored: a node that needs one makes it.
  */
 public final class RowSet {
     public static final RowSet EMPTY = new RowSet(List.of());
@@ -16,12 +18,23 @@ public final class RowSet {
     private static final int RECORD_BYTES_PER_CHECK = 110;
 
     private final List<FileRef> files;
+    private final int shards;
     private final long id;
 
     public RowSet(List<FileRef> files) {
+        this(files, 1);
+    }
+
+    private RowSet(List<FileRef> files, int shards) {
+        if (Integer.bitCount(shards) != 1 || shards > Stripes.COUNT) {
+            throw new IllegalArgumentException("rows can't be split into " + shards + " shards");
+        }
         this.files = List.copyOf(files);
-        Encoder named = new Encoder();
-        encode(named);
+        this.shards = shards;
+        Encoder named = new Encoder().list(files, FileRef::encode);
+        if (shards > 1) {
+            named.number(shards);
+        }
         this.id = Hashing.xxh3_64().hashBytesToLong(named.array(), 0, named.size());
     }
 
@@ -29,7 +42,16 @@ public final class RowSet {
         return files;
     }
 
-    /** Stands for the list of files, in messages and in the names of a node's own files. */
+    /** A power of two. Each shard is an equal range of stripes, so the files are the same for any number. */
+    public int shards() {
+        return shards;
+    }
+
+    public RowSet inShards(int count) {
+        return count == shards || isEmpty() ? this : new RowSet(files, count);
+    }
+
+    /** Stands for the list of files and the number of shards, in messages and in the names of a node's own files. */
     public long id() {
         return id;
     }
@@ -64,12 +86,15 @@ public final class RowSet {
     }
 
     public void encode(Encoder out) {
-        out.list(files, FileRef::encode);
+        out.list(files, FileRef::encode).number(shards);
     }
 
     public static RowSet decode(Decoder in) {
-        List<FileRef> files = in.list(FileRef::decode);
-        return files.isEmpty() ? EMPTY : new RowSet(files);
+        return of(in.list(FileRef::decode), in.count());
+    }
+
+    public static RowSet of(List<FileRef> files, int shards) {
+        return files.isEmpty() ? EMPTY : new RowSet(files, shards);
     }
 
     @Override

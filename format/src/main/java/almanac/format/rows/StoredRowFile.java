@@ -1,11 +1,8 @@
 package almanac.format.rows;
 
-import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.StoredRows;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link RowFile} that is read by ranges. A place is a row's number. */
 final class StoredRowFile implements StoredRows {
@@ -19,7 +16,7 @@ final class StoredRowFile implements StoredRows {
     StoredRowFile(FileRef file, Ranges ranges) {
         this.file = file;
         this.ranges = ranges;
-        frames = new Catalog().read(file, new Fetched());
+        frames = new Catalog().read(file, new FetchedRanges(file, ranges));
     }
 
     @Override
@@ -49,7 +46,7 @@ final class StoredRowFile implements StoredRows {
     }
 
     private Window allOf(List<OpenFrame> some, int place) {
-        Fetched fetched = new Fetched();
+        FetchedRanges fetched = new FetchedRanges(file, ranges);
         int from = some.getFirst().origin();
         fetched.expect(from, some.getLast().origin() + some.getLast().frame().blockBytes() - from);
         return endingAt(
@@ -59,7 +56,7 @@ final class StoredRowFile implements StoredRows {
     }
 
     private Window partOf(OpenFrame stored, int place, int from, int recordBytes) {
-        OpenFrame in = new Fetched().open(stored);
+        OpenFrame in = new FetchedRanges(file, ranges).open(stored);
         Frame frame = in.frame();
         int to = Math.min(
                 frame.rows(), from + Math.ceilDiv(frame.rows(), Math.ceilDiv(frame.recordBytes(), recordBytes)));
@@ -80,47 +77,5 @@ final class StoredRowFile implements StoredRows {
 
     private Window endingAt(int row, Batches rows) {
         return new Window(rows, row == file.rows() ? 0 : row);
-    }
-
-    /** Fetches what is expected, and has nothing else. */
-    private final class Fetched implements Source {
-        private record Range(long offset, byte[] bytes) {}
-
-        private final List<Range> held = new ArrayList<>();
-
-        OpenFrame open(OpenFrame stored) {
-            return new OpenFrame(stored.frame(), this, stored.origin());
-        }
-
-        @Override
-        public long size() {
-            return file.length();
-        }
-
-        @Override
-        public int expect(long offset, int length) {
-            if (holding(offset, length) == null) {
-                held.add(new Range(offset, ranges.read((int) offset, length)));
-            }
-            return 0;
-        }
-
-        @Override
-        public void copy(long offset, byte[] target, int at, int length) {
-            Range range = holding(offset, length);
-            if (range == null) {
-                throw new CorruptFileException("a row file has been cut short");
-            }
-            System.arraycopy(range.bytes(), (int) (offset - range.offset()), target, at, length);
-        }
-
-        private @Nullable Range holding(long offset, int length) {
-            for (Range range : held) {
-                if (range.offset() <= offset && offset + length <= range.offset() + range.bytes().length) {
-                    return range;
-                }
-            }
-            return null;
-        }
     }
 }

@@ -29,7 +29,9 @@ public record FileLayer(
     public static final FileLayer EMPTY = keyed(FileSet.EMPTY, false);
 
     /** Of its {@link Tagged} fields. */
-    private static final int LAST_TAG = 0;
+    private static final int SHARDS_TAG = 1;
+
+    private static final int LAST_TAG = SHARDS_TAG;
 
     /** One that no purge has changed. */
     public FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak) {
@@ -38,6 +40,11 @@ public record FileLayer(
 
     public static FileLayer keyed(FileSet files, boolean endsWithLineBreak) {
         return new FileLayer(files, RowSet.EMPTY, List.of(), files.rows(), endsWithLineBreak);
+    }
+
+    /** Only row files are split. Every holder has all of the keyed files and the differences. */
+    public int shards() {
+        return rowSet.shards();
     }
 
     /** The rows that it would have if no purge had erased any. */
@@ -117,9 +124,11 @@ public record FileLayer(
 
     public void encode(Encoder out) {
         keyed.encode(out);
-        rowSet.encode(out);
+        out.list(rowSet.files(), FileRef::encode);
         out.list(differences, Run::encode).number(rows).flag(endsWithLineBreak).number(erasedRows);
-        new Tagged().encode(out);
+        new Tagged()
+                .with(SHARDS_TAG, shards(), 1, (count, to) -> to.number(count))
+                .encode(out);
     }
 
     public static FileLayer decode(Decoder in) {
@@ -127,16 +136,14 @@ public record FileLayer(
     }
 
     static FileLayer decode(Decoder in, int baseFormat) {
-        FileLayer file = new FileLayer(
-                FileSet.decode(in),
-                RowSet.decode(in),
-                in.list(Run::decode),
-                in.number(),
-                in.flag(),
-                baseFormat > 2 ? in.number() : 0);
-        if (baseFormat > 3) {
-            Tagged.decode(in, LAST_TAG, "a table's file");
-        }
-        return file;
+        FileSet keyed = FileSet.decode(in);
+        List<FileRef> rowFiles = in.list(FileRef::decode);
+        List<Run> differences = in.list(Run::decode);
+        long rows = in.number();
+        boolean endsWithLineBreak = in.flag();
+        long erasedRows = baseFormat > 2 ? in.number() : 0;
+        Tagged fields = baseFormat > 3 ? Tagged.decode(in, LAST_TAG, "a table's file") : new Tagged();
+        RowSet rowSet = RowSet.of(rowFiles, fields.get(SHARDS_TAG, 1, Decoder::count));
+        return new FileLayer(keyed, rowSet, differences, rows, endsWithLineBreak, erasedRows);
     }
 }

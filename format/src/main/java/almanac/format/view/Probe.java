@@ -12,6 +12,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSearch;
+import almanac.format.rows.StripeSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,38 @@ final class Probe {
                 boolean isThere =
                         search.findExpected(at - from, hashes[at], keys.bytes(), keys.start(index), keys.ends()[index]);
                 takeFileRow(index, isThere ? search.row().copyCells(found) : Span.ABSENT);
+            }
+        }
+    }
+
+    /** Sets the undecided keys of all other stripes aside, and returns their places among all. */
+    int[] keepOnly(StripeSet stripes) {
+        int[] others = new int[openCount];
+        int kept = 0;
+        for (int at = 0; at < openCount; at++) {
+            others[at - kept] = open[at];
+            open[kept] = open[at];
+            hashes[kept] = hashes[at];
+            kept += stripes.holds(hashes[at]) ? 1 : 0;
+        }
+        others = Arrays.copyOf(others, openCount - kept);
+        openCount = kept;
+        return others;
+    }
+
+    /** Takes what the row files have for the keys at those places. */
+    void takeFileRows(int[] places, Rows rows) {
+        for (int at = 0; at < places.length && found.size() <= maxBytes; at++) {
+            long row = rows.spans()[at];
+            if (row != Span.ABSENT) {
+                int start = found.size();
+                System.arraycopy(
+                        rows.bytes(),
+                        Span.start(row),
+                        found.reserve(start + Span.length(row)),
+                        start,
+                        Span.length(row));
+                takeFileRow(places[at], Span.of(start, Span.length(row)));
             }
         }
     }

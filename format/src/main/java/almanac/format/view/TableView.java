@@ -1,5 +1,7 @@
 package almanac.format.view;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.KeyKind;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table at one version, merged on read. It is immutable, so any thread reads it without a lock. A read throws {@link
- * CorruptFileException} if any byte that it would rest on is damaged.
+ * CorruptFileException} if any byte that it would rest on is damaged, and {@link MissingShardException} if it needs rows that other
+ * nodes hold.
  */
 public final class TableView {
     private final long version;
@@ -125,6 +128,29 @@ public final class TableView {
         return kind.match() == KeyKind.Match.CIDR
                 ? new RangeLookup(this, keys).run(maxBytes)
                 : lookup(kind.stored(keys), maxBytes);
+    }
+
+    /** Whether it has every shard of its file. */
+    public boolean isWhole() {
+        return rows == null || rows.stripes().isAll();
+    }
+
+    /** Begins a {@link #find} in a view that isn't whole. A table of ranges always is. */
+    public PartialLookup begin(Keys keys, int maxBytes) {
+        KeyKind kind = schema().kind();
+        return beginStored(kind == null ? keys : kind.stored(keys), maxBytes);
+    }
+
+    /** The same for a {@link #lookup}. */
+    public PartialLookup beginStored(Keys keys, int maxBytes) {
+        IndexedRows held = requireNonNull(rows);
+        Probe probe = new Probe(keys, hash, maxBytes);
+        if (runs.length > 0) {
+            probe.runs(runs);
+        }
+        int[] missing = probe.keepOnly(held.stripes());
+        probe.base(held);
+        return new PartialLookup(probe, held.set(), missing, keys, hash);
     }
 
     /** Finds the rows of stored keys, or returns null if they hold more than {@code maxBytes}. */

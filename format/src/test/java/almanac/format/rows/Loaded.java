@@ -63,7 +63,10 @@ public final class Loaded {
                     .isEqualTo(local.getLast());
         }
         rows = new IndexedRows(
-                open, layout, local.stream().skip(files.size()).map(Source::of).toList());
+                open,
+                layout,
+                StripeSet.ALL,
+                local.stream().skip(files.size()).map(Source::of).toList());
     }
 
     private static byte[] index(OpenRows open, IndexLayout layout, int partition, Function<FileRef, HashedKeys> early) {
