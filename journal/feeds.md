@@ -79,8 +79,3 @@ An identical file with `duplicates=last` is stored whole, so `Sameness` reads al
 - Merges expire no version, up to 1,000 rewritten files in the history. Without a bound, a base would grow with each.
 
 Tests that changed: those that undid a repeat, or used repeats or merges to push a version out of the history or to refuse an upload, now send a file that differs or use another refusal.
-
-## Open
-
-One story with feeds in about 250 never ends. Its trace shows a large compaction that takes 2.2 s, again and again, while the table is moved out of old segments about as often.
-That changes the addresses of a compaction's inputs, which is the likely cause. By default a table is moved every six hours.

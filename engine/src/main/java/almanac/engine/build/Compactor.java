@@ -2,6 +2,8 @@ package almanac.engine.build;
 
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
 import almanac.engine.history.ClearedKeys;
 import almanac.engine.history.History;
@@ -103,10 +105,10 @@ public final class Compactor {
 
     private boolean compact(MergeRuns merge) {
         node.catalog().awaitRevision(merge.generation());
-        Claims.Source source = Claims.Source.of(node.pointer(merge.table()));
+        Versioned<Pointer> pointer = node.pointer(merge.table());
         Table table = node.table(merge.table());
         if (Collections.indexOfSubList(table.lineage().trail().runs(), merge.inputs()) >= 0) {
-            return compactTrail(merge, table, source);
+            return compactTrail(merge, table, pointer);
         }
         int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
         boolean isOfFile = Collections.indexOfSubList(table.base().file().differences(), merge.inputs()) >= 0;
@@ -134,7 +136,7 @@ public final class Compactor {
                 return at.version() >= expiredBefore;
             };
         };
-        try (Output output = new Output(new Label(merge.table(), merge.generation()), source)) {
+        try (Output output = new Output(new Label(merge.table(), merge.generation()), pointer)) {
             Run run = isOfFile
                     ? merge(node, FileLayer.layersOf(merge.inputs()), table.hash(), output::objects, Sieve.ALL)
                     : merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
@@ -157,9 +159,9 @@ public final class Compactor {
         return true;
     }
 
-    private boolean compactTrail(MergeRuns merge, Table table, Claims.Source source) {
+    private boolean compactTrail(MergeRuns merge, Table table, Versioned<Pointer> pointer) {
         long through = forgettableVersion(merge.table(), table);
-        try (Output output = new Output(new Label(merge.table(), merge.generation()), source)) {
+        try (Output output = new Output(new Label(merge.table(), merge.generation()), pointer)) {
             Run run = Traces.merge(node, merge.inputs(), table.hash(), through, output::objects);
             writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, through, output.guards()));
         }
@@ -193,15 +195,15 @@ public final class Compactor {
                         Notes.areOfErasedRow(noted, cellCount) || Notes.haveLastingValue(noted, cellCount));
     }
 
-    /** Opens a claim only if the output needs objects of its own. */
+    /** Opens a claim only if the output needs objects of its own. It pins what is read, since such a merge may outlast the history. */
     private final class Output implements AutoCloseable {
         private final Label label;
-        private final Claims.Source source;
+        private final Versioned<Pointer> pointer;
         private Claims.@Nullable Held claim;
         private @Nullable ObjectWriter objects;
 
-        Output(Label label, Claims.Source source) {
-            this.source = source;
+        Output(Label label, Versioned<Pointer> pointer) {
+            this.pointer = pointer;
             this.label = label;
         }
 
@@ -211,7 +213,7 @@ public final class Compactor {
 
         ObjectWriter objects() {
             if (objects == null) {
-                claim = node.claims().open(null, source);
+                claim = node.claims().open(pointer.get().snapshot(), Claims.Source.of(pointer));
                 objects = new ObjectWriter(node, claim.id(), 0).labelled(label);
             }
             return objects;

@@ -8,6 +8,7 @@ import almanac.engine.protocol.DifferenceRoom;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.MergeRuns;
 import almanac.engine.task.Tasks;
+import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Tiers;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,11 @@ final class Merges {
 
     boolean areIdle() {
         return busy.isEmpty() && !isFolding;
+    }
+
+    /** A merge names its inputs by their addresses, so its work is lost if one of these moves. */
+    Set<FileRef> inputFiles() {
+        return busy.stream().flatMap(run -> run.files().stream()).collect(Collectors.toSet());
     }
 
     boolean areBehind(Snapshot snapshot) {

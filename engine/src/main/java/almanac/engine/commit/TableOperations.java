@@ -37,11 +37,13 @@ final class TableOperations {
     private final Node node;
     private final History history;
     private final Draft draft;
+    private final Merges merges;
     private final Table table;
     private final DraftPlacement placement;
     private final UploadOperations uploads;
 
-    TableOperations(Node node, History history, Draft draft) {
+    TableOperations(Node node, History history, Draft draft, Merges merges) {
+        this.merges = merges;
         this.node = node;
         this.history = history;
         this.draft = draft;
@@ -161,6 +163,8 @@ final class TableOperations {
         all.addAll(table.base().files());
         Predicate<FileRef> isOld =
                 file -> file.address() instanceof Address.Packed packed && packed.claim() < claimsBefore;
+        // Their merge takes them out of their packs. If it fails, the cleaner asks again.
+        all.removeAll(merges.inputFiles());
         Map<FileRef, CompletableFuture<byte[]>> reads = new HashMap<>();
         for (FileRef file : all) {
             if (isOld.test(file)) {

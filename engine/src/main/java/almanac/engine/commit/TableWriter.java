@@ -294,7 +294,7 @@ final class TableWriter {
                 waiting.write().operation(),
                 node.settings().seed(),
                 this::draftOn,
-                on -> new TableOperations(node, history, on));
+                on -> new TableOperations(node, history, on, merges));
         if (!isPatient(waiting) || !swap(draft, false)) {
             throw tooSlow();
         }
@@ -378,7 +378,7 @@ final class TableWriter {
         List<Operation.EditRows> edits = new ArrayList<>(batch.size());
         for (Waiting waiting : batch) {
             if (!(waiting.write().operation() instanceof Operation.EditRows rows)) {
-                return List.of(new TableOperations(node, history, draft)
+                return List.of(new TableOperations(node, history, draft, merges)
                         .apply(waiting.write().operation()));
             }
             edits.add(rows);

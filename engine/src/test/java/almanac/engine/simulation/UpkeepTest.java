@@ -151,6 +151,26 @@ class UpkeepTest {
     }
 
     @Test
+    void mergeThatOutlastsTheHistoryIsCommitted() {
+        Scene.nightly(scene -> {
+            scene.replace("", file(1, "1"));
+            Network.Hold merges = scene.network.holdRequests(starting("Merge"));
+            IntStream.range(0, 12).forEach(row -> scene.put("k" + row, "a=2"));
+            assertThat(merges.count()).isPositive();
+            int runs = scene.snapshot().edits().size();
+            // The table is moved out of its segments meanwhile. No merge but those under way may do the work.
+            merges.stop();
+            Network.Hold later = scene.network.holdRequests(starting("Merge"));
+            scene.outside.sleep(4 * SHORT_HISTORY_MILLIS);
+            merges.release();
+            scene.cluster.within(
+                    2000, "the runs are merged", () -> scene.snapshot().edits().size() < runs);
+            later.release();
+            scene.settle();
+        });
+    }
+
+    @Test
     void writersWaitWhileMergesAreBehindAndThenGoOn() {
         Scene.large(scene -> {
             scene.replace("", file(1, "1"));
