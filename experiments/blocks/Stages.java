@@ -39,13 +39,13 @@ void run(Path path, Arena arena) throws Exception {
     for (int partition = 0; partition < layout.partitions(); partition++) {
         int number = partition;
         var bytes = new ByteArrayOutputStream();
-        IndexWriter.write(open, layout, number, _ -> null, (piece, length) -> bytes.write(piece, 0, length));
+        IndexWriter.write(open, layout, number, (piece, length) -> bytes.write(piece, 0, length));
         index.add(held(arena, bytes.toByteArray()));
         for (int run = 0; run < Integer.getInteger("indexes", 4); run++) {
-            time("index", set.rows() / layout.partitions(), () -> IndexWriter.write(open, layout, number, _ -> null, (_, _) -> {}));
+            time("index", set.rows() / layout.partitions(), () -> IndexWriter.write(open, layout, number, (_, _) -> {}));
         }
     }
-    TableView view = new TableView(1, new Schema(List.of("k"), 0), hash, List.of(), new IndexedRows(open, layout, index));
+    TableView view = new TableView(1, new Schema(List.of("k"), 0), hash, List.of(), new IndexedRows(open, layout, StripeSet.ALL, index));
     List<byte[]> keys = open.keysOf(new SplittableRandom(1).longs(200_000, 0, set.rows()).toArray());
     lookUp("batch", view, keys, 100);
     lookUp("absent", view, keys.stream().map(key -> Arrays.copyOf(key, key.length + 1)).toList(), 100);

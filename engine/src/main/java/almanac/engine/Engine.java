@@ -90,13 +90,7 @@ public final class Engine {
                 disk,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
-        // By default an eighth of a serving node's heap.
-        rowSets = new OpenRowSets(
-                node.scheduler(),
-                disk,
-                node.store(),
-                4 * node.settings().cacheBytes(),
-                set -> reloadCopiesWith(Set.of(), set));
+        rowSets = new OpenRowSets(node.scheduler(), disk, node.store(), set -> reloadCopiesWith(Set.of(), set));
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);

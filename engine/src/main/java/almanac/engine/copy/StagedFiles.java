@@ -134,8 +134,7 @@ public final class StagedFiles {
             }
             return await(held, opening);
         }
-        CompletableFuture<?> opening = sets.acquireFile(
-                file, StripeSet.ALL, new KeyHash(stage.seed()), stage.route(), routes.partners(stage.table()));
+        CompletableFuture<?> opening = sets.acquireFile(file, StripeSet.ALL, new KeyHash(stage.seed()), stage.route());
         if (!held.rowFiles.add(file)) {
             sets.releaseFile(file, StripeSet.ALL);
         }

@@ -10,7 +10,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** A serving node's or a builder's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
 public interface MappedFiles {
@@ -45,12 +44,6 @@ public interface MappedFiles {
     /** As {@link #make}, for a file that those serving nodes make alike. It may come from one of them instead. */
     CompletableFuture<MemorySegment> makeWith(
             List<String> partners, String name, long expectedBytes, Consumer<Output> content);
-
-    /** Whether {@link #makeWith} would ask all of these. */
-    boolean sharesWorkWith(List<String> partners);
-
-    /** Runs work on files in turn with the downloads, on their threads. */
-    <T> CompletableFuture<T> besideDownloads(Supplier<T> work);
 
     /** Maps what {@link #make} once wrote under that name. Fails, with nothing to release, unless it passes as for {@link #openRows}. */
     CompletableFuture<MemorySegment> find(String name);

@@ -59,10 +59,6 @@ public final class OpenRowSets {
         int firstOf(int pieces) {
             return pieces * place / (others.size() + 1);
         }
-
-        int endOf(int pieces) {
-            return pieces * (place + 1) / (others.size() + 1);
-        }
     }
 
     private record Holding(RowSet set, StripeSet stripes) {
@@ -96,26 +92,21 @@ public final class OpenRowSets {
     private final Map<Long, List<IndexedRows>> byId = new HashMap<>();
 
     private final Residences residences;
-    private final EarlyHashes early;
     private final Consumer<RowSet> onDamage;
 
     /** The sets that nobody may be using, the one that was used longest ago first, each with the time until which it is kept. */
     private final SequencedMap<Holding, Long> kept = new LinkedHashMap<>();
 
     /**
-     * @param earlyHashBytes of the heap, for {@link EarlyHashes}
      * @param onDamage has the users of a set that may be damaged let go of it
      */
-    public OpenRowSets(
-            Scheduler scheduler, MappedFiles disk, ObjectStore store, long earlyHashBytes, Consumer<RowSet> onDamage) {
+    public OpenRowSets(Scheduler scheduler, MappedFiles disk, ObjectStore store, Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;
-        early = new EarlyHashes(scheduler, disk, earlyHashBytes);
         residences = new Residences(scheduler, disk.memory());
         mapped = new OpenRowFiles(scheduler, disk, store);
         staged = new Shared<>(scheduler, (file, _) -> {
-            early.forget(file.file());
             mapped.release(file);
         });
         indexed = new Shared<>(scheduler, (holding, open) -> {
@@ -137,10 +128,9 @@ public final class OpenRowSets {
     }
 
     /** Gets one file of a set ready. Each call is matched by one {@link #releaseFile}, even if the future fails. */
-    public CompletableFuture<?> acquireFile(
-            FileRef file, StripeSet stripes, KeyHash hash, Route route, Partners partners) {
+    public CompletableFuture<?> acquireFile(FileRef file, StripeSet stripes, KeyHash hash, Route route) {
         OpenRowFiles.Kept wanted = new OpenRowFiles.Kept(file, stripes);
-        return staged.acquire(wanted, () -> stage(wanted, hash, route, partners));
+        return staged.acquire(wanted, () -> stage(wanted, hash, route));
     }
 
     public void releaseFile(FileRef file, StripeSet stripes) {
@@ -276,7 +266,6 @@ public final class OpenRowSets {
     }
 
     private IndexedRows index(OpenRows rows, StripeSet stripes, Partners partners, Residence residence) {
-        early.stop(rows.set());
         long startMillis = scheduler.monotonicMillis();
         IndexLayout layout = new IndexLayout(rows);
         List<Integer> partitions = stripes.shards(layout.partitions());
@@ -293,7 +282,7 @@ public final class OpenRowSets {
                 index.set(place, disk.makeWith(partners.others(), names.get(place), layout.fileBytes(), output -> {
                     try {
                         made.incrementAndGet();
-                        IndexWriter.write(rows, layout, partitions.get(place), early::of, output);
+                        IndexWriter.write(rows, layout, partitions.get(place), output);
                     } catch (CorruptFileException | InternalError e) {
                         // The error is how Java reports a mapped page that can't be read.
                         metDamage.set(true);
@@ -308,15 +297,11 @@ public final class OpenRowSets {
         }
         if (rows.set().rows() >= LOGGED_ROWS) {
             LOG.info(
-                    "The index of {} rows took {} ms. Of its {} partitions {} were made here, and of its {} files {} had been hashed",
+                    "The index of {} rows took {} ms. Of its {} partitions {} were made here",
                     rows.set().rows(),
                     scheduler.monotonicMillis() - startMillis,
                     names.size(),
-                    made.get(),
-                    rows.set().files().size(),
-                    rows.set().files().stream()
-                            .filter(file -> early.of(file) != null)
-                            .count());
+                    made.get());
         }
         try {
             return new IndexedRows(rows, layout, stripes, awaitEach(residence, index));
@@ -345,16 +330,11 @@ public final class OpenRowSets {
         return mapped.acquire(file, hash, route);
     }
 
-    private CompletableFuture<MemorySegment> stage(
-            OpenRowFiles.Kept file, KeyHash hash, Route route, Partners partners) {
+    private CompletableFuture<MemorySegment> stage(OpenRowFiles.Kept file, KeyHash hash, Route route) {
         CompletableFuture<MemorySegment> opening = map(file, hash, route);
         return scheduler.spawn(() -> {
             try {
-                MemorySegment mapping = scheduler.await(opening);
-                if (file.stripes().isAll()) {
-                    early.begin(file.file(), mapping, hash, partners);
-                }
-                return mapping;
+                return scheduler.await(opening);
             } catch (RuntimeException | Error e) {
                 mapped.release(file);
                 throw e;

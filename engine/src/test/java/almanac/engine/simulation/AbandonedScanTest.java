@@ -37,7 +37,7 @@ class AbandonedScanTest {
                 LocalTables local = new LocalTables(
                         life,
                         new OpenFiles(life, node.files(), disk, 0, 0),
-                        new OpenRowSets(life, disk, node.store(), 0, _ -> {}),
+                        new OpenRowSets(life, disk, node.store(), _ -> {}),
                         (_, _) -> {});
                 CompletableFuture<Boolean> work;
                 try (TableScan scan = TableScan.of(node, local, node.table(TABLE))) {

@@ -126,16 +126,6 @@ final class FakeDisk implements MappedFiles {
     }
 
     @Override
-    public boolean sharesWorkWith(List<String> partners) {
-        return false;
-    }
-
-    @Override
-    public <T> CompletableFuture<T> besideDownloads(Supplier<T> work) {
-        return life.compute(work);
-    }
-
-    @Override
     public CompletableFuture<MemorySegment> find(String name) {
         return load(name, () -> {
             throw new MissingObjectException(name);

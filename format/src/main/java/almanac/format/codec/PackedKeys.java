@@ -13,6 +13,7 @@ public final class PackedKeys {
     private final Buffer keys = new Buffer(0);
     private final long[] hashes = new long[MAX_ROWS];
     private final int[] heads = new int[MAX_ROWS];
+    private final int[] places = new int[MAX_ROWS];
     private final int[] starts = new int[MAX_ROWS];
     private final int[] lengths = new int[MAX_ROWS];
     private int count;
@@ -41,15 +42,16 @@ public final class PackedKeys {
         return hashes;
     }
 
-    /** Where each row starts. */
-    public int[] heads() {
-        return heads;
+    /** How far each row is beyond the first: in rows if none has a tail, and otherwise in bytes. */
+    public int[] places() {
+        return places;
     }
 
     private int step(int rowBytes, int from, int to) {
         count = Math.min(MAX_ROWS, (to - from) / rowBytes);
         for (int row = 0; row < count; row++) {
             heads[row] = from + row * rowBytes;
+            places[row] = row;
         }
         return from + count * rowBytes;
     }
@@ -58,6 +60,7 @@ public final class PackedKeys {
         int row = 0;
         for (; row < MAX_ROWS && at < to; row++) {
             heads[row] = at;
+            places[row] = at - heads[0];
             at += codec.rowBytes(rows, at);
         }
         count = row;

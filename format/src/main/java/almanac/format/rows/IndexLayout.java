@@ -20,7 +20,7 @@ public final class IndexLayout {
     static final int LINE_BYTES = 64;
     static final int CHECKED_BYTES = LINE_BYTES - Integer.BYTES;
 
-    private static final int MAX_SLOTS = 16;
+    static final int MAX_SLOTS = 16;
     private static final int USUAL_SLOTS = 12;
     private static final double LOAD = 0.86;
 
@@ -126,24 +126,42 @@ public final class IndexLayout {
     }
 
     long positionIn(byte[] bytes, int line, int slot) {
-        return Words.bitsFrom(bytes, line + slots, slot * entryBits) & ~(-1L << positionBits);
+        return positionOf(Words.bitsFrom(bytes, line + slots, slot * entryBits));
+    }
+
+    /** With further bits of the hash above it, which no line keeps. */
+    long entry(long hash, long position) {
+        return moreBits(hash) | position;
+    }
+
+    byte beyondEntry(long entry) {
+        return (byte) (entry >>> entryBits);
+    }
+
+    long positionOf(long entry) {
+        return entry & ~(-1L << positionBits);
+    }
+
+    /** As much of a hash as its line keeps. */
+    long hashOf(int tag, long entry) {
+        return entry >>> positionBits << Byte.SIZE | tag;
     }
 
     /** Fills the line's first empty slot, which is that one. */
-    void put(byte[] bytes, int line, int slot, long hash, long position) {
-        bytes[line + slot] = (byte) tag(hash);
+    void put(byte[] bytes, int line, int slot, int tag, long entry) {
+        bytes[line + slot] = (byte) tag;
         // The word that ends with the entry, so that no write reaches into the next cache line.
         int bit = slots * Byte.SIZE + slot * entryBits;
         int word = ((bit + entryBits - 1) >>> 3) - (Long.BYTES - 1);
-        long entry = (moreBits(hash) | position) & ~(-1L << entryBits);
-        Words.set(bytes, line + word, Words.get(bytes, line + word) | entry << (bit - word * Byte.SIZE));
+        long kept = entry & ~(-1L << entryBits);
+        Words.set(bytes, line + word, Words.get(bytes, line + word) | kept << (bit - word * Byte.SIZE));
     }
 
     private long moreBits(long hash) {
         return hash >>> Byte.SIZE << positionBits;
     }
 
-    private static int tag(long hash) {
+    static int tag(long hash) {
         return Math.max(1, (int) hash & 0xff);
     }
 

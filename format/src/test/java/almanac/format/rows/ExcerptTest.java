@@ -50,8 +50,8 @@ class ExcerptTest {
                     layout,
                     stripes,
                     stripes.shards(layout.partitions()).stream()
-                            .map(partition -> Source.of(
-                                    written(out -> IndexWriter.write(open, layout, partition, _ -> null, out))))
+                            .map(partition ->
+                                    Source.of(written(out -> IndexWriter.write(open, layout, partition, out))))
                             .toList());
         }
 
@@ -138,9 +138,9 @@ class ExcerptTest {
                     isInStore ? written(new ExcerptWriter(file, stripes, holder.storeOf(damaged), 0)::write) : damaged;
             OpenRows open = new OpenRows(holder.rows.set(), whole.hash, List.of(new Excerpt(file, Source.of(kept))));
             for (int partition : stripes.shards(4)) {
-                assertThat(written(out -> IndexWriter.write(open, holder.rows.layout(), partition, _ -> null, out)))
-                        .isEqualTo(written(out ->
-                                IndexWriter.write(holder.rows.all(), holder.rows.layout(), partition, _ -> null, out)));
+                assertThat(written(out -> IndexWriter.write(open, holder.rows.layout(), partition, out)))
+                        .isEqualTo(written(
+                                out -> IndexWriter.write(holder.rows.all(), holder.rows.layout(), partition, out)));
             }
         } catch (CorruptFileException _) {
             // It is fetched again.

@@ -11,7 +11,6 @@ import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
 import almanac.format.codec.Learner;
-import almanac.format.codec.Stripes;
 import almanac.format.keyed.Duplicate;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Records;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** All that a copy has of some rows. Each chunk is a frame, and two make a file. */
@@ -47,20 +45,7 @@ public final class Loaded {
         OpenRows open = new OpenRows(set, hash, local.stream().map(Source::of).toList());
         IndexLayout layout = new IndexLayout(open, positionBits);
         for (int partition = 0; partition < layout.partitions(); partition++) {
-            local.add(index(open, layout, partition, _ -> null));
-            int firstStripe = partition / 2 * 2 * Stripes.COUNT / layout.partitions();
-            assertThat(index(
-                            open,
-                            layout,
-                            partition,
-                            file -> new HashedKeys(
-                                    file,
-                                    Source.of(file.inlineBytes()),
-                                    hash,
-                                    firstStripe,
-                                    Stripes.COUNT - file.rows() % 3 / 2)))
-                    .as("the index from keys that were hashed early")
-                    .isEqualTo(local.getLast());
+            local.add(index(open, layout, partition));
         }
         rows = new IndexedRows(
                 open,
@@ -69,9 +54,9 @@ public final class Loaded {
                 local.stream().skip(files.size()).map(Source::of).toList());
     }
 
-    private static byte[] index(OpenRows open, IndexLayout layout, int partition, Function<FileRef, HashedKeys> early) {
+    private static byte[] index(OpenRows open, IndexLayout layout, int partition) {
         Encoder bytes = new Encoder();
-        IndexWriter.write(open, layout, partition, early, (piece, length) -> bytes.raw(piece, 0, length));
+        IndexWriter.write(open, layout, partition, (piece, length) -> bytes.raw(piece, 0, length));
         return bytes.toBytes();
     }
 

@@ -40,7 +40,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,8 +58,6 @@ public final class CopyFolder implements MappedFiles {
     private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long MEMORY_LOOK_MILLIS = 250;
-
-    private static final long NO_UPLOAD = 0;
 
     private interface Download {
         MemorySegment by(Transfer transfer) throws IOException;
@@ -192,16 +189,6 @@ public final class CopyFolder implements MappedFiles {
                     transfer -> copyMade(path, expectedBytes, transfer));
             return MadeFile.content(fetched != null ? fetched : makeShared(name, path, expectedBytes, content));
         });
-    }
-
-    @Override
-    public boolean sharesWorkWith(List<String> partners) {
-        return shared.worthAsking(partners).equals(partners);
-    }
-
-    @Override
-    public <T> CompletableFuture<T> besideDownloads(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, downloads.of(NO_UPLOAD));
     }
 
     @Override
