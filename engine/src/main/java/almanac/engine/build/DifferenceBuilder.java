@@ -92,7 +92,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
     private boolean isLikeKeyedFile(Schema schema, RowSet fresh) {
         FileLayer file = table.base().file();
         long most = 2L * node.sizes().keyedBytes();
-        if (!file.rowSet().isEmpty()
+        if (file.hasRowFiles()
                 || !arrivals.likeness.hasSameColumns(table, schema)
                 || fresh.recordBytes() <= node.sizes().inlineBytes()
                 || Math.max(fresh.recordBytes(), file.keyed().bytes()) > most) {

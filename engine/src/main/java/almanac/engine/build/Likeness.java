@@ -85,7 +85,7 @@ public final class Likeness {
         }
         Table table = node.table(upload.table());
         FileLayer file = table.base().file();
-        if (file.rowSet().isEmpty() || !hasSameColumns(table, schema) || freshBytes >= workshop.roomOver(file)) {
+        if (!file.hasRowFiles() || !hasSameColumns(table, schema) || freshBytes >= workshop.roomOver(file)) {
             stop();
             return chunk;
         }

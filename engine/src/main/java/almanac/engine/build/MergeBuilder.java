@@ -97,8 +97,7 @@ public final class MergeBuilder {
     public RowSet allRows(FileLayer file, RowFileWriter writer) {
         Packing packing = new Packing(table.hash());
         try (writer;
-                TableScan scan =
-                        new TableScan(node, workshop.local(), schema, table.hash(), file.layers(), file.rowSet())) {
+                TableScan scan = new TableScan(node, workshop.local(), schema, table.hash(), file.stack())) {
             scan.forEach(
                     1 << AT_ONCE_BITS,
                     rows -> {

@@ -37,8 +37,8 @@ public final class PreviousFiles {
 
     LocalTables.Local open(TableName name, Table table) {
         FileLayer file = table.base().file();
-        LocalTables.Local opened = local.open(table.schema(), table.hash(), file.layers(), file.rowSet());
-        if (!file.rowSet().isEmpty()) {
+        LocalTables.Local opened = local.open(table.schema(), table.hash(), file.stack());
+        if (file.hasRowFiles()) {
             // By default two days, so that a nightly file that is a little late still finds it.
             opened.keep(2 * node.settings().historyMillis());
             RowSet before = kept.put(name, file.rowSet());

@@ -250,7 +250,7 @@ final class UploadOperations {
     private boolean wouldCrossReplace(Replacement replacement) {
         if (replacement.merged() == null
                 || replacement.changes() != null
-                || table.base().file().rowSet().isEmpty()) {
+                || !table.base().file().hasRowFiles()) {
             return false;
         }
         node.catalog().awaitRevision(draft.generation());

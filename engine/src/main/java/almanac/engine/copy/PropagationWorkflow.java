@@ -151,7 +151,7 @@ final class PropagationWorkflow {
                 .flatMap(layer -> layer.files().files().stream())
                 .toList();
         if (planned.table().baseHeapBytes() > READ_AHEAD_BYTES
-                || !planned.table().base().file().rowSet().isEmpty()
+                || planned.table().base().file().hasRowFiles()
                 || files.stream().anyMatch(file -> file.address() instanceof Address.Stored)
                 || files.stream().mapToLong(FileRef::length).sum() > READ_AHEAD_BYTES) {
             return CompletableFuture.completedFuture(false);

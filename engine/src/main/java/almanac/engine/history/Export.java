@@ -32,10 +32,7 @@ final class Export {
         this.node = node;
         this.table = table;
         this.charge = charge;
-        sliceCost = COPIES
-                * Math.min(
-                        PageCost.storedBytes(table.layers(), table.base().file().rowSet()),
-                        node.sizes().sliceBytes());
+        sliceCost = COPIES * Math.min(table.stack().recordBytes(), node.sizes().sliceBytes());
         charge.awaitInTurn(sliceCost);
     }
 

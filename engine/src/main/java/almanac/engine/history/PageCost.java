@@ -3,7 +3,7 @@ package almanac.engine.history;
 import almanac.engine.admit.Charge;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
-import almanac.format.rows.RowSet;
+import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import java.util.List;
 
@@ -25,22 +25,16 @@ public final class PageCost {
 
     /** Returns how many rows the page may have, if they stay in stored form. */
     static int ofStoredRows(Charge charge, Table table, int limit) {
-        return charge(
-                charge, table.layers(), table.base().file().rowSet(), limit, ROW_BYTES + namesBytes(table.schema()));
+        return charge(charge, table.stack(), limit, ROW_BYTES + namesBytes(table.schema()));
     }
 
     /** The same, for items that each hold two rows as text. */
     static int ofRowPairs(Charge charge, Table table, int limit) {
-        return charge(charge, table.layers(), table.base().file().rowSet(), limit, pairBytes(table.schema()));
+        return charge(charge, table.stack(), limit, pairBytes(table.schema()));
     }
 
     public static int ofRowPairs(Charge charge, Schema schema, List<Layer> layers, int limit) {
-        return charge(charge, layers, RowSet.EMPTY, limit, pairBytes(schema));
-    }
-
-    static long storedBytes(List<Layer> layers, RowSet set) {
-        return set.recordBytes()
-                + layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
+        return charge(charge, RowStack.keyed(layers), limit, pairBytes(schema));
     }
 
     private static long pairBytes(Schema schema) {
@@ -51,12 +45,11 @@ public final class PageCost {
         return schema.columns().stream().mapToLong(name -> name.length() + 6).sum();
     }
 
-    private static int charge(Charge charge, List<Layer> layers, RowSet set, int limit, long itemBytes) {
+    private static int charge(Charge charge, RowStack stack, int limit, long itemBytes) {
         int most = Math.clamp(PAGE_BYTES / itemBytes, 1, limit);
-        long rows = set.rows()
-                + layers.stream().mapToLong(layer -> layer.files().rows()).sum();
-        long bytes = storedBytes(layers, set);
-        charge.awaitInTurn(COPIES * Math.min(bytes, PAGE_BYTES) + Math.min(rows, most) * itemBytes);
+
+        charge.awaitInTurn(
+                COPIES * Math.min(stack.recordBytes(), PAGE_BYTES) + Math.min(stack.storedRows(), most) * itemBytes);
         return most;
     }
 }

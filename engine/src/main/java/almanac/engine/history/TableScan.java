@@ -15,7 +15,7 @@ import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.StoredRows;
-import almanac.format.rows.RowSet;
+import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
 import java.util.ArrayDeque;
@@ -42,25 +42,19 @@ public final class TableScan implements AutoCloseable {
     private @Nullable RowFileWindows windows;
     private int place;
 
-    public TableScan(Node node, LocalTables local, Schema schema, KeyHash hash, List<Layer> layers, RowSet rows) {
+    public TableScan(Node node, LocalTables local, Schema schema, KeyHash hash, RowStack stack) {
         this.node = node;
-        this.layers = layers;
+        this.layers = stack.layers();
         this.hash = hash;
-        this.rowFiles = new ArrayDeque<>(rows.files());
+        this.rowFiles = new ArrayDeque<>(stack.rowSet().files());
         this.slices = Slice.ALL
                 .split(Slice.bitsFor(layers, node.sizes().sliceBytes()))
                 .iterator();
-        this.over = rows.isEmpty() ? null : local.open(schema, hash, layers, RowSet.EMPTY);
+        this.over = rowFiles.isEmpty() ? null : local.open(schema, hash, RowStack.keyed(layers));
     }
 
     public static TableScan of(Node node, LocalTables local, Table table) {
-        return new TableScan(
-                node,
-                local,
-                table.schema(),
-                table.hash(),
-                table.layers(),
-                table.base().file().rowSet());
+        return new TableScan(node, local, table.schema(), table.hash(), table.stack());
     }
 
     public boolean hasNext() {

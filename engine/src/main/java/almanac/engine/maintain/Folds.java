@@ -91,8 +91,7 @@ public final class Folds {
         Staging staging = new Staging(node, name, claim.guard());
         Packing packing = new Packing(table.hash());
         RowSet rows;
-        try (LocalTables.Local local =
-                        workshop.local().open(table.schema(), table.hash(), source.layers(), source.rowSet());
+        try (LocalTables.Local local = workshop.local().open(table.schema(), table.hash(), source.stack());
                 RowFileWriter writer = new RowFileWriter(
                         node.scheduler(),
                         workshop.outbox(),
@@ -127,7 +126,7 @@ public final class Folds {
         FileLayer file;
         // Rows that are in row files stay in such, however few, since only those keep the order that a listing has
         // begun.
-        if (builder.isSmall(rows) && (source.rowSet().isEmpty() || rows.rows() == 0)) {
+        if (builder.isSmall(rows) && (!source.hasRowFiles() || rows.rows() == 0)) {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop, objects);
             staging.add(file.files());
         } else {
@@ -157,7 +156,7 @@ public final class Folds {
 
     private boolean answer(Fold fold) {
         node.catalog().awaitRevision(fold.generation());
-        boolean isSmall = node.table(fold.table()).base().file().rowSet().isEmpty();
+        boolean isSmall = !node.table(fold.table()).base().file().hasRowFiles();
         if (!underWay.add(fold.table())) {
             return false;
         }
@@ -177,7 +176,7 @@ public final class Folds {
                 || !node.store().hasRoomForUploads()) {
             return false;
         }
-        if (!file.rowSet().isEmpty()) {
+        if (file.hasRowFiles()) {
             LOG.info("Folding {} bytes of differences into the file of {}", Run.bytes(file.differences()), name);
         }
         try (Claims.Held claim = node.claims().open(null, source)) {

@@ -186,7 +186,7 @@ public final class Purges {
      */
     private FileLayer rewritten(TableName name, Table table, FileLayer file, Claims.Held claim, ObjectWriter objects) {
         FileLayer folded = folds.rewrite(name, table, file, claim, true);
-        if (folded.rowSet().isEmpty()) {
+        if (!folded.hasRowFiles()) {
             return folded;
         }
         return withLast(folded, file.layers(), table, objects);
@@ -209,7 +209,7 @@ public final class Purges {
      */
     private List<Base.Past> earlierOrders(Table table, DeletedRows deleted, ObjectWriter objects) {
         List<Base.Past> orders = new ArrayList<>();
-        if (deleted.file().rowSet().isEmpty() || !node.store().hasRoomForUploads()) {
+        if (!deleted.file().hasRowFiles() || !node.store().hasRoomForUploads()) {
             return orders;
         }
         long since = Math.max(

@@ -12,8 +12,7 @@ import almanac.format.snapshot.FileLayer;
  */
 public record DifferenceRoom(long shareBytes, long usedBytes) {
     public static DifferenceRoom of(FileLayer file, Settings.Sizes sizes) {
-        long bytes = file.rowSet().recordBytes() + file.keyed().bytes();
-        return new DifferenceRoom(bytes * sizes.differencePercent() / 100, Run.bytes(file.differences()));
+        return new DifferenceRoom(file.recordBytes() * sizes.differencePercent() / 100, Run.bytes(file.differences()));
     }
 
     public boolean isFoldDue() {

@@ -17,7 +17,7 @@ import almanac.format.keyed.RecordBatch;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.IndexedRows;
-import almanac.format.rows.RowSet;
+import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
 import almanac.format.view.TableView;
@@ -73,26 +73,23 @@ public final class Comparison {
             List<Run> edits,
             @Nullable Listener listener) {
         Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
-        RowSet oldRows = table.base().file().rowSet();
-        RowSet newRows = replacement.fileOver(table).rowSet();
-        List<Layer> newLayers = Table.layers(edits, replacement.fileOver(table));
-        try (LocalTables.Local before = local.open(own, table.hash(), table.layers(), oldRows);
-                LocalTables.Local after = local.open(replacement.schema(), table.hash(), newLayers, newRows)) {
+        RowStack old = table.stack();
+        RowStack fresh = RowStack.of(edits, replacement.fileOver(table));
+        try (LocalTables.Local before = local.open(own, table.hash(), old);
+                LocalTables.Local after = local.open(replacement.schema(), table.hash(), fresh)) {
             Comparison comparison = new Comparison(before.view(), after.view(), listener);
             List<Supplier<Tally>> steps = new ArrayList<>();
-            List<Layer> layers =
-                    Stream.concat(table.layers().stream(), newLayers.stream()).toList();
+            List<Layer> layers = Stream.concat(old.layers().stream(), fresh.layers().stream())
+                    .toList();
             for (Slice slice :
                     Slice.ALL.split(Slice.bitsFor(layers, node.sizes().sliceBytes()))) {
                 steps.add(() -> comparison.ofKeyed(slice));
             }
-            for (int file = 0;
-                    !oldRows.equals(newRows)
-                            && file
-                                    < Math.max(
-                                            oldRows.files().size(),
-                                            newRows.files().size());
-                    file++) {
+            int files = old.rowSet().equals(fresh.rowSet())
+                    ? 0
+                    : Math.max(
+                            old.rowSet().files().size(), fresh.rowSet().files().size());
+            for (int file = 0; file < files; file++) {
                 int number = file;
                 steps.add(() -> comparison.ofRowFiles(number));
             }

@@ -122,11 +122,7 @@ final class LaterMerges {
     /** If all the named keys had rows as wide as the average of its widest layer. */
     private long rowBytesIn(FileLayer file) {
         long keys = trail.stream().mapToLong(run -> run.inserts().rows()).sum();
-        RowSet rows = file.rowSet();
-        return file.layers().stream()
-                .map(Layer::files)
-                .mapToLong(files -> files.bytes() / Math.max(1, files.rows()) * Math.min(keys, files.rows()))
-                .reduce(rows.recordBytes() / Math.max(1, rows.rows()) * Math.min(keys, rows.rows()), Math::max);
+        return file.stack().likelyBytesOf(keys);
     }
 
     private void take(Slice slice, Output<RunBuffer> out) {

@@ -1,7 +1,6 @@
 package almanac.engine.rebase;
 
 import almanac.format.keyed.Run;
-import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
@@ -82,7 +81,7 @@ public record Prepared(Table table, Replacement replacement, Rebased rebased) {
 
     /** Whether the copies have let go of the row files that it was prepared on. */
     private boolean isRewrittenBy(Table later) {
-        RowSet rows = table.base().file().rowSet();
-        return !rows.isEmpty() && !rows.equals(later.base().file().rowSet());
+        FileLayer file = table.base().file();
+        return file.hasRowFiles() && !file.sharesRowFilesWith(later.base().file());
     }
 }

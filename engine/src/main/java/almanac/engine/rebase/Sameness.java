@@ -137,7 +137,7 @@ public final class Sameness {
             List<Sent> rest = rows.subList(from, rows.size());
             Keys asked = node.compute(
                     () -> Keys.of(rest.size(), index -> rest.get(index).key()));
-            Rows found = last.file().rowSet().isEmpty() ? null : node.fileRows().findFirst(last, asked, Lane.BULK);
+            Rows found = !last.file().hasRowFiles() ? null : node.fileRows().findFirst(last, asked, Lane.BULK);
             int count = found == null ? rest.size() : found.count();
             others.addAll(node.compute(() -> IntStream.range(0, count)
                     .filter(index -> found == null

@@ -16,6 +16,7 @@ import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
+import almanac.format.snapshot.RowStack;
 import almanac.format.view.TableView;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,8 +142,9 @@ public final class LocalTables {
         return sets.isOpen(set, StripeSet.ALL);
     }
 
-    /** The layers come newest first, and the row files lie beneath them. */
-    public Local open(Schema schema, KeyHash hash, List<Layer> layers, RowSet set) {
+    public Local open(Schema schema, KeyHash hash, RowStack stack) {
+        List<Layer> layers = stack.layers();
+        RowSet set = stack.rowSet();
         Local local = new Local(set);
         CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, StripeSet.ALL, hash);
         try {

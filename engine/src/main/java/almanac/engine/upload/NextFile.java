@@ -142,7 +142,7 @@ final class NextFile {
         if (fitsQuota && run.bytes() <= workshop.roomOver(previous)) {
             return built;
         }
-        if (!previous.rowSet().isEmpty() && Fold.isRaced(node.catalog(), upload.table())) {
+        if (previous.hasRowFiles() && Fold.isRaced(node.catalog(), upload.table())) {
             checkRoom(previous.bytes() + run.bytes());
             return built;
         }
@@ -169,11 +169,11 @@ final class NextFile {
                         ? data.at(new Address.Inline(node.await(node.files().readOnce(data, ObjectStore.Lane.BULK))))
                         : data)
                 .withDifferences(copy(FileLayer.layersOf(own.differences()), source.hash()));
-        if (!file.rowSet().isEmpty()) {
+        if (file.hasRowFiles()) {
             index(
                     file.rowSet(),
                     source.snapshot().seed(),
-                    !file.rowSet().equals(checkedTable.get().base().file().rowSet()));
+                    !file.sharesRowFilesWith(checkedTable.get().base().file()));
         }
         List<Run> carried = copy(Run.layers(source.snapshot().edits()), source.hash());
         carried.forEach(run -> arrivals.staging.add(run.files()));

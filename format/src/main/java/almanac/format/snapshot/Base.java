@@ -200,8 +200,8 @@ public record Base(
     /** The base after a merge or a repeat, which displaces no tenure. Its lineage is still this one's. */
     public Base carryOn(long atVersion, long revision, Live next, long expiredBefore) {
         List<Past> earlier = pastSince(expiredBefore);
-        boolean isRewritten = !next.file().keyed().equals(file().keyed())
-                || !next.file().rowSet().equals(file().rowSet());
+        boolean isRewritten =
+                !next.file().keyed().equals(file().keyed()) || !next.file().sharesRowFilesWith(file());
         if (isRewritten && !owners().isEmpty()) {
             earlier.addFirst(ended(revision, null));
         }

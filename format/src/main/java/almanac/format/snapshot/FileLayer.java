@@ -76,6 +76,25 @@ public record FileLayer(
         return files;
     }
 
+    /** Otherwise it is small, or empty. */
+    public boolean hasRowFiles() {
+        return !rowSet.isEmpty();
+    }
+
+    /** Whether both have the same row files or none, and so can differ only in the keys of their keyed files. */
+    public boolean sharesRowFilesWith(FileLayer other) {
+        return rowSet.equals(other.rowSet);
+    }
+
+    /** About what the rows beneath its differences take when they are read. */
+    public long recordBytes() {
+        return keyed.bytes() + rowSet.recordBytes();
+    }
+
+    public RowStack stack() {
+        return new RowStack(layers(), rowSet);
+    }
+
     /** Its keyed files, newest first. The row files lie beneath them. */
     public List<Layer> layers() {
         List<Layer> layers = layersOf(differences);

@@ -69,6 +69,10 @@ public record Table(Snapshot snapshot, Base base) {
         return layers(snapshot.edits(), base.file());
     }
 
+    public RowStack stack() {
+        return RowStack.of(snapshot.edits(), base.file());
+    }
+
     /** About what its base takes on the heap. */
     public long baseHeapBytes() {
         Schema schema = base.schema();
