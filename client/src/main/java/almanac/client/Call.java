@@ -7,6 +7,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -31,6 +32,8 @@ final class Call {
     private @Nullable TableName edited;
     private @Nullable String expected;
     private @Nullable String madeKey;
+    private @Nullable Crew crew;
+    private long partBytes;
     private boolean lengthy;
     private boolean streamed;
 
@@ -131,6 +134,23 @@ final class Call {
     Call editing(TableName table) {
         edited = table;
         return this;
+    }
+
+    /** Marks a part of so many bytes, or -1, which is best sent to one of its upload's builders. */
+    Call sharedBy(@Nullable Crew builders, long bytes) {
+        crew = builders;
+        partBytes = bytes;
+        return this;
+    }
+
+    Crew.@Nullable Turn takeTurn(List<HttpNode> tried) {
+        Crew.Turn turn = crew == null ? null : crew.take(partBytes, tried);
+        if (turn == null) {
+            headers.remove(Crew.DIRECT_HEADER);
+        } else {
+            headers.put(Crew.DIRECT_HEADER, "true");
+        }
+        return turn;
     }
 
     /** Whether its key is new with this call, and not the caller's. */

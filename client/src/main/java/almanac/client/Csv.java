@@ -90,7 +90,18 @@ public final class Csv {
      * @param opener gives a new stream of the same bytes for each attempt
      */
     public static Csv of(Supplier<? extends InputStream> opener) {
-        return from(new StreamContent(opener)::forNextCall);
+        StreamContent content = new StreamContent(opener);
+        return from(new Origin() {
+            @Override
+            public Content forCall() {
+                return content.forNextCall();
+            }
+
+            @Override
+            public long length() {
+                return -1;
+            }
+        });
     }
 
     private static Csv from(Origin origin) {
@@ -156,8 +167,13 @@ public final class Csv {
 
     /** Whether a pass over it, for a checksum or a digest, holds its request back noticeably. */
     boolean isSlowToRead() {
+        return length() >= KnownFile.LEAST_BYTES;
+    }
+
+    /** Reads none of the bytes. -1 if it is unknown. */
+    long length() {
         try {
-            return origin.length() >= KnownFile.LEAST_BYTES;
+            return origin.length();
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
         }

@@ -31,7 +31,11 @@ final class Exchange {
     /** The deadline may be shorter than one attempt at an upload, which still deserves a few. */
     private static final int LENGTHY_ATTEMPTS = 3;
 
-    private record Attempt(HttpNode node, long sentAtNanos, CompletableFuture<Response> reply) {}
+    /** A part is quickly sent again, so its builder counts as frozen after only this many times the patience. */
+    private static final int PART_FROZEN_FACTOR = 3;
+
+    private record Attempt(
+            HttpNode node, long sentAtNanos, CompletableFuture<Response> reply, Crew.@Nullable Turn turn) {}
 
     private final Transport transport;
     private final Call call;
@@ -142,11 +146,17 @@ final class Exchange {
     }
 
     private void beginAttempt(long now) {
-        HttpNode node = transport.choose(call, tried);
-        Attempt attempt = new Attempt(node, now, transport.attempt(call, node));
+        Crew.Turn turn = call.takeTurn(tried);
+        HttpNode node = turn == null ? transport.choose(call, tried) : turn.builder;
+        Attempt attempt = new Attempt(node, now, transport.attempt(call, node), turn);
         tried.add(node);
         open.add(attempt);
-        attempt.reply().whenComplete((reply, failure) -> ended.add(attempt));
+        attempt.reply().whenComplete((reply, failure) -> {
+            if (turn != null) {
+                turn.end(reply != null && reply.isSuccess());
+            }
+            ended.add(attempt);
+        });
         if (call.isLengthy() && call.idempotencyKey() != null) {
             whereabouts = new Whereabouts(transport, call, node, lostAttempts);
         }
@@ -175,8 +185,12 @@ final class Exchange {
     }
 
     private void watch(Attempt attempt) {
-        if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos)) {
+        Crew.Turn turn = attempt.turn();
+        int factor = turn != null && turn.hasOthers() ? PART_FROZEN_FACTOR : HttpNode.FROZEN_FACTOR;
+        if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos, factor)) {
             moveOn(attempt, attempt.node().url() + " stopped answering.");
+        } else if (turn != null && turn.isOverdue(2 * patienceNanos)) {
+            moveOn(attempt, attempt.node().url() + " is much slower than the other builders.");
         } else if (whereabouts != null && whereabouts.isLost()) {
             lostAttempts++;
             moveOn(attempt, "No reply from " + attempt.node().url() + ", and no node that answers has the request.");

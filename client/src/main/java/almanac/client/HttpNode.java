@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,12 +61,16 @@ final class HttpNode {
 
     /** For a caller that has waited since then and asks now and again. Past its patience, the node is probed. */
     boolean hasFrozen(long sinceNanos, long patienceNanos) {
+        return hasFrozen(sinceNanos, patienceNanos, FROZEN_FACTOR);
+    }
+
+    boolean hasFrozen(long sinceNanos, long patienceNanos, int factor) {
         long now = System.nanoTime();
         if (now - sinceNanos < patienceNanos) {
             return false;
         }
         probe();
-        return Math.min(now - sinceNanos, now - heardAtNanos) > FROZEN_FACTOR * patienceNanos;
+        return Math.min(now - sinceNanos, now - heardAtNanos) > factor * patienceNanos;
     }
 
     /** As {@link #hasFrozen}, amid a reply. Behind a load balancer, another node may be answering the probes. */
@@ -73,15 +78,15 @@ final class HttpNode {
         return hasFrozen(sinceNanos, patienceNanos) || System.nanoTime() - sinceNanos > STALLED_FACTOR * patienceNanos;
     }
 
-    /** Asks after the node's health in the background, at most once a second. */
-    void probe() {
+    /** Asks after the node's health in the background, at most once a second. Completes once that is known, or isn't asked. */
+    CompletableFuture<?> probe() {
         long last = probedAtNanos.get();
         long now = System.nanoTime();
         if (now - last >= PROBE_GAP_NANOS && probedAtNanos.compareAndSet(last, now)) {
             HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/health"))
                     .timeout(PROBE_TIMEOUT)
                     .build();
-            http.send(request, head -> BodySubscribers.replacing(head.statusCode()))
+            return http.send(request, head -> BodySubscribers.replacing(head.statusCode()))
                     .thenAccept(status -> {
                         heardAtNanos = System.nanoTime();
                         if (away) {
@@ -89,7 +94,9 @@ final class HttpNode {
                             away = status != 200;
                         }
                         suspect = status != 200;
-                    });
+                    })
+                    .exceptionally(unanswered -> null);
         }
+        return CompletableFuture.completedFuture(null);
     }
 }

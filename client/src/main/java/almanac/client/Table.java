@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A handle on one table. Thread-safe and cheap to make. {@link Almanac} says how calls fail. */
 public final class Table {
@@ -228,13 +229,21 @@ public final class Table {
 
     /** Opens an upload in parts, and fixes its base. */
     public Upload openUpload(UploadOptions options) {
-        JsonTree opened = transport.json(options.applyTo(Call.write("POST", path + "/uploads")), "upload");
-        return upload(opened.required("upload").asString());
+        return upload(transport.send(
+                options.applyTo(Call.write("POST", path + "/uploads")).expecting("upload")));
+    }
+
+    Upload upload(Response opening) {
+        return upload(opening.json().required("upload").asString(), transport.crewOf(opening));
     }
 
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
-        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id));
+        return upload(id, null);
+    }
+
+    private Upload upload(String id, @Nullable Crew crew) {
+        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id), crew);
     }
 
     /** A missing row is no error: its {@link RowReply#row()} is empty. */

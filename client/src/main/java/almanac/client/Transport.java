@@ -5,10 +5,12 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
 final class Transport {
@@ -21,6 +23,7 @@ final class Transport {
     private final String token;
     private final TenantIds tenantIds;
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
+    private final Map<String, HttpNode> builders = new ConcurrentHashMap<>();
     private final Packing packing;
     private final EditTurns editTurns = new EditTurns();
     private final ResendTurns resentReads = new ResendTurns();
@@ -108,12 +111,33 @@ final class Transport {
         if (committers.size() >= MOST_COMMITTERS) {
             committers.clear();
         }
-        committers.compute(
-                table,
-                (same, former) -> nodes.stream()
-                        .filter(node -> node.url().toString().equals(url))
-                        .findFirst()
-                        .orElse(null));
+        committers.compute(table, (same, former) -> given(url).orElse(null));
+    }
+
+    /**
+     * Null unless the reply came from a node that the user has named by its own URL. Whoever goes through a proxy or a tunnel may not
+     * reach the builders, or find others at their addresses, so the nodes then spread the parts.
+     */
+    @Nullable
+    Crew crewOf(Response opening) {
+        String entry = opening.headers().firstValue("Almanac-Node").orElse("");
+        if (given(entry).isEmpty()) {
+            return null;
+        }
+        return new Crew(Json.list(opening.json().path("builders"), JsonTree::asString).stream()
+                .filter(url -> url.startsWith(URI.create(entry).getScheme() + "://"))
+                .map(url -> given(url).orElseGet(() -> builders.computeIfAbsent(url, this::unprobed)))
+                .toList());
+    }
+
+    private Optional<HttpNode> given(String url) {
+        return nodes.stream().filter(node -> node.url().toString().equals(url)).findFirst();
+    }
+
+    private HttpNode unprobed(String url) {
+        HttpNode node = new HttpNode(http, URI.create(url));
+        node.suspect();
+        return node;
     }
 
     /** @param field one that Almanac's reply to this call always has */

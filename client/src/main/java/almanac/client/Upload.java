@@ -3,18 +3,23 @@ package almanac.client;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A handle on an upload. Thread-safe: send parts from as many threads as you like. */
+/** A handle on an upload. Thread-safe: send parts from as many threads as you like, and the cluster's builders share them. */
 public final class Upload {
+    private static final long LEAST_POLL_MILLIS = 10;
     private static final long POLL_MILLIS = 100;
 
     private final Transport transport;
     private final Table table;
     private final String id;
     private final String path;
+    private final @Nullable Crew crew;
 
-    Upload(Transport transport, Table table, String id, String path) {
+    Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew) {
+        this.crew = crew;
         this.transport = transport;
         this.table = table;
         this.id = id;
@@ -27,7 +32,11 @@ public final class Upload {
 
     /** Returns once the part is durable. Numbers count from 1, and each part is a whole file: CSV has its header. */
     public JsonTree putPart(int number, Csv part) {
-        return transport.upload(Call.write("PUT", path + "/parts/" + number), part, /* mayBraid= */ false, "part");
+        return transport.upload(
+                Call.write("PUT", path + "/parts/" + number).sharedBy(crew, part.length()),
+                part,
+                /* mayBraid= */ false,
+                "part");
     }
 
     /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */
@@ -71,7 +80,7 @@ public final class Upload {
      * @throws UnavailableException if its state can't be learned. It may have committed, or may yet
      */
     public UploadResult await(Consumer<UploadStatus> progress) throws InterruptedException {
-        while (true) {
+        for (long startNanos = System.nanoTime(); ; ) {
             UploadStatus status = poll();
             progress.accept(status);
             if (status.result().isPresent()) {
@@ -82,7 +91,10 @@ public final class Upload {
                         .orElseGet(() ->
                                 Problem.of(0, "upload_closed", "Upload " + id + " was aborted. Open a new one.")));
             }
-            Thread.sleep(POLL_MILLIS);
+            // So the wait adds a tenth at most to a short commit.
+            Thread.sleep(Math.max(
+                    LEAST_POLL_MILLIS,
+                    Math.min(POLL_MILLIS, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 10)));
         }
     }
 

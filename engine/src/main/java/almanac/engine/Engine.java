@@ -41,6 +41,7 @@ import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -225,6 +226,11 @@ public final class Engine {
     /** The builder that should take a table's uploads and exports. Any thread. */
     public String builderFor(TableName table) {
         return new Builders(node.members(), node.catalog()).ranked(table).getFirst();
+    }
+
+    /** The builders that share the parts of a table's uploads. Any thread. */
+    public List<String> buildersFor(TableName table) {
+        return new Builders(node.members(), node.catalog()).sharing(table);
     }
 
     public Node node() {

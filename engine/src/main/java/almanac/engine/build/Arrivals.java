@@ -1,6 +1,6 @@
 package almanac.engine.build;
 
-import almanac.engine.catalog.Versioned;
+import almanac.engine.node.Node;
 import almanac.engine.protocol.Part;
 import almanac.format.bytes.Address;
 import almanac.format.cells.KeyHash;
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a builder knows of one upload across its parts. All of it can be worked out again. */
 public final class Arrivals implements AutoCloseable {
+    private static final long LOOK_MILLIS = 250;
+
     public final Staging staging;
     public final Likeness likeness;
     public final PreviousFile previous;
@@ -23,20 +25,15 @@ public final class Arrivals implements AutoCloseable {
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private long bytes;
+    private long lookedMillis = Long.MIN_VALUE / 2;
     private @Nullable Schema packedSchema;
     private SoftReference<@Nullable Packing> packing = new SoftReference<>(null);
 
-    public Arrivals(
-            Staging staging,
-            Likeness likeness,
-            PreviousFile previous,
-            HeadStart headStart,
-            Map<Integer, Versioned<Part>> saved) {
+    public Arrivals(Staging staging, Likeness likeness, PreviousFile previous, HeadStart headStart) {
         this.staging = staging;
         this.likeness = likeness;
         this.previous = previous;
         this.headStart = headStart;
-        saved.forEach((number, part) -> note(number, part.get().recordBytes()));
     }
 
     /** Parts in the same columns share what has been learnt from their rows, while the heap has room for it. */
@@ -48,6 +45,21 @@ public final class Arrivals implements AutoCloseable {
             packing = new SoftReference<>(shared);
         }
         return shared;
+    }
+
+    /** Notes the parts that other builders have saved, unless it has lately. An upload may have thousands. */
+    public void noteSaved(Node node, long upload) {
+        if (node.nowMillis() - lookedMillis >= LOOK_MILLIS) {
+            lookedMillis = node.nowMillis();
+            for (int number : Part.sizes(node.catalog(), upload).keySet()) {
+                Part part = bytesByPart.containsKey(number)
+                        ? null
+                        : node.catalog().get(Part.FAMILY, Part.name(upload, number));
+                if (part != null) {
+                    note(number, part.recordBytes());
+                }
+            }
+        }
     }
 
     /** The records of the other parts. */

@@ -42,7 +42,10 @@ public final class HeadStart implements AutoCloseable {
         this.node = node;
         this.upload = upload;
         this.staging = staging;
-        this.mayBegin = upload.plan().commits() && upload.earlier() == Terms.Earlier.STAND;
+        // Builders that only take parts won't do the rebase.
+        this.mayBegin = upload.plan().commits()
+                && upload.earlier() == Terms.Earlier.STAND
+                && upload.progress().builder().equals(node.id());
     }
 
     /** Another chunk of the file has come. */

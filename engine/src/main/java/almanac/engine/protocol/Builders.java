@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
@@ -10,8 +11,11 @@ import almanac.engine.core.TableName;
 import java.util.Comparator;
 import java.util.List;
 
-/** Which builder should take a table's uploads. One whose scratch disk fails says so in the map, and comes last. */
+/** Which builders should take a table's uploads. One whose scratch disk fails says so in the map, and comes last. */
 public record Builders(Members members, Catalog catalog) {
+    /** More than a sender's link keeps busy. Each of them opens a nightly file's previous one, and keeps that on its disk. */
+    private static final int MOST_SHARING = 8;
+
     /** Marks a builder, by its id. */
     record Unsound() {
         static final Family<Unsound> FAMILY = Family.of("unsound/", Unsound.class);
@@ -23,6 +27,21 @@ public record Builders(Members members, Catalog catalog) {
                 .sorted(Comparator.comparing(builder -> !isSound(builder)))
                 .sorted(Comparator.comparing(members::isCutOff))
                 .toList());
+    }
+
+    /** Those that take the parts of a table's uploads, with the one that commits them first. Any thread. */
+    public List<String> sharing(TableName table) {
+        List<String> ranked = ranked(table);
+        List<String> fit =
+                ranked.stream().filter(this::isFit).limit(MOST_SHARING).toList();
+        return fit.isEmpty() ? List.of(ranked.getFirst()) : fit;
+    }
+
+    private boolean isFit(String builder) {
+        return members.isWorthWaitingFor(builder)
+                && !members.isLeaving(builder)
+                && isSound(builder)
+                && !Draining.includes(catalog, builder);
     }
 
     public boolean isSound(String builder) {

@@ -197,6 +197,7 @@ public final class PartUploads {
             boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(upload), number);
             Arrivals arrivals = log.arrivals(record);
+            arrivals.noteSaved(node, id);
             Received received;
             try {
                 received = log.receiver(record, objects)

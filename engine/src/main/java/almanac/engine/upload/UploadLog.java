@@ -241,8 +241,7 @@ public final class UploadLog {
                 staging,
                 new Likeness(node, workshop, upload, previous),
                 previous,
-                new HeadStart(node, upload, staging),
-                Part.all(node.catalog(), upload.id()));
+                new HeadStart(node, upload, staging));
     }
 
     private static AlmanacException notFound() {

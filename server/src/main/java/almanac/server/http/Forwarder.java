@@ -4,6 +4,7 @@ import almanac.engine.Engine;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.engine.core.TableName;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
@@ -18,6 +19,12 @@ import java.util.function.Supplier;
 
 /** Gets a request to the node that can answer it. These connections have event loops of their own. */
 final class Forwarder {
+    /** In a reply: the URL of the node that got the request. A client that used that very URL has no proxy in between. */
+    private static final String NODE_HEADER = "Almanac-Node";
+
+    /** In a part's request: the client has chosen this builder. */
+    private static final String DIRECT_HEADER = "Almanac-Direct";
+
     /** Fewer than a machine has ports for. Each costs that part of the budget, so tenants share them as they do memory. */
     private static final int MAX_CONNECTIONS = 16_384;
 
@@ -29,6 +36,7 @@ final class Forwarder {
     private final PeerNetwork network;
     private final Engine engine;
     private final HttpClientAgent client;
+    private final PartTurns partTurns = new PartTurns();
 
     Forwarder(Roster roster, PeerNetwork network, Engine engine) {
         this.roster = roster;
@@ -51,7 +59,27 @@ final class Forwarder {
                         exchange,
                         engine.node().members(),
                         engine.node().id());
-        return forward(exchange, _ -> engine.builderFor(exchange.table()), watched);
+        exchange.request
+                .response()
+                .putHeader(NODE_HEADER, roster.urlOf(engine.node().id()));
+        return forward(
+                exchange,
+                exchange.entry().route().place() == Route.Place.ANY_BUILDER
+                        ? forPart(exchange)
+                        : _ -> engine.builderFor(exchange.table()),
+                watched);
+    }
+
+    private IntFunction<String> forPart(Exchange exchange) {
+        TableName table = exchange.table();
+        PartTurns.Turn turn = partTurns.of(UploadRoutes.partNumber(exchange));
+        exchange.onReply(turn::close);
+        boolean isDirect = "true".equals(exchange.request.getHeader(DIRECT_HEADER));
+        String self = engine.node().id();
+        return _ -> {
+            List<String> builders = engine.buildersFor(table);
+            return turn.moveToOneOf(isDirect && builders.contains(self) ? List.of(self) : builders);
+        };
     }
 
     /** For a node that only serves. Each attempt goes to the next node. */

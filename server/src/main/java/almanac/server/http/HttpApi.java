@@ -77,7 +77,7 @@ public final class HttpApi {
                         new LookupRoutes(engine).routes(),
                         new EditRoutes(roster, engine).routes(),
                         withWholeMap(new TableRoutes(engine).routes()),
-                        new UploadRoutes(engine).routes(),
+                        new UploadRoutes(roster, engine).routes(),
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),
                         withWholeMap(new QuotaRoutes(engine).routes()),
@@ -251,7 +251,7 @@ public final class HttpApi {
         exchange.readOptions();
         HistoryRoutes.refuseUnframedExport(route, exchange.request);
         Conditions.refuseUnsupported(route, exchange.request.headers());
-        if (route.place() == Route.Place.BUILDER && exchange.request.version() == HttpVersion.HTTP_2) {
+        if (route.place().isBuilder() && exchange.request.version() == HttpVersion.HTTP_2) {
             // A relay doesn't pass this length on.
             Limits.checkUpload(/* rows= */ 0, exchange.contentLength());
         }
@@ -268,7 +268,7 @@ public final class HttpApi {
         return switch (route.place()) {
             case HERE -> here.get();
             case WHOLE_MAP -> engine.node().catalog().isWhole() ? here.get() : forwarder.toWholeMap(exchange, here);
-            case BUILDER ->
+            case BUILDER, ANY_BUILDER ->
                 engine.builder() != null && network.isFromNode(exchange.request)
                         ? here.get()
                         : forwarder.toBuilder(exchange, here);

@@ -33,7 +33,7 @@ final class Relay {
 
     /*
      * How long a builder may seem down while nothing moves. One that has died closes the connection, so a silent one may
-     * be only slow. A read then goes to another builder. Anything else would be lost, and waits: longest if a retry could
+     * be only slow. A read then goes to another builder, as will the retry of a part. Anything else would be lost, and waits: longest if a retry could
      * only come back to the same one.
      */
     private static final long MOVE_MILLIS = 1500;
@@ -217,7 +217,7 @@ final class Relay {
         if (members.with(Role.BUILD).stream().noneMatch(members::isLive)) {
             return GIVE_UP_LAST_MILLIS;
         }
-        return canMove() ? MOVE_MILLIS : GIVE_UP_MILLIS;
+        return canMove() || exchange.entry().route().place() == Route.Place.ANY_BUILDER ? MOVE_MILLIS : GIVE_UP_MILLIS;
     }
 
     private boolean isRead() {

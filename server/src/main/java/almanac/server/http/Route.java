@@ -30,7 +30,13 @@ record Route(
         /** Any node but one that only serves. */
         WHOLE_MAP,
         /** The builder of the table in the path. */
-        BUILDER
+        BUILDER,
+        /** The least busy of those that share that table's uploads. */
+        ANY_BUILDER;
+
+        boolean isBuilder() {
+            return this == BUILDER || this == ANY_BUILDER;
+        }
     }
 
     /** Who may call a route. {@code READ} and {@code WRITE} are rights to the tenant in the path. */
@@ -62,7 +68,11 @@ record Route(
     }
 
     Route atBuilder() {
-        return new Route(method, path, guard, options, Place.BUILDER, handler);
+        return place.isBuilder() ? this : new Route(method, path, guard, options, Place.BUILDER, handler);
+    }
+
+    Route atAnyBuilder() {
+        return new Route(method, path, guard, options, Place.ANY_BUILDER, handler);
     }
 
     /** For a route that reads tables which a serving node may not hold. */

@@ -14,6 +14,7 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
@@ -22,6 +23,7 @@ import almanac.format.rule.Terms;
 import almanac.readers.options.CsvOptions;
 import almanac.readers.options.Fields;
 import almanac.readers.options.StrictText;
+import almanac.server.config.Roster;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
@@ -66,10 +68,12 @@ final class UploadRoutes {
         "range_prefix"
     };
 
+    private final Roster roster;
     private final Engine engine;
     private final Braids braids = new Braids();
 
-    UploadRoutes(Engine engine) {
+    UploadRoutes(Roster roster, Engine engine) {
+        this.roster = roster;
         this.engine = engine;
     }
 
@@ -90,7 +94,8 @@ final class UploadRoutes {
                                 .taking(optionsAnd("same_as")),
                         Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
                                 .taking(optionsAnd("as_edits", "mode")),
-                        Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
+                        Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart)
+                                .atAnyBuilder(),
                         Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
                                 .taking("wait", "same_as"),
@@ -164,13 +169,19 @@ final class UploadRoutes {
                     engine.tenants().require(table.tenant());
                     return builder().parts().open(table, exchange.caller(), options);
                 },
-                opened -> Reply.json(Reply.fields("upload", Ids.text(opened.upload()), "base", opened.base()))));
+                opened -> Reply.json(opening(table, opened))));
+    }
+
+    private Map<String, Object> opening(TableName table, Outcome.Opened opened) {
+        List<String> builders =
+                engine.buildersFor(table).stream().map(roster::urlOf).toList();
+        return Reply.fields("upload", Ids.text(opened.upload()), "base", opened.base(), "builders", builders);
     }
 
     private CompletableFuture<Reply> putPart(Exchange exchange) {
         TableName table = exchange.table();
         long upload = id(exchange);
-        int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
+        int part = partNumber(exchange);
         Encoding encoding = CsvRequest.encoding(exchange);
         Body body = CsvRequest.body(exchange, braids, part);
         return exchange.run(
@@ -264,6 +275,10 @@ final class UploadRoutes {
             }
             return Reply.json(UploadReplies.result(result));
         });
+    }
+
+    static int partNumber(Exchange exchange) {
+        return (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
     }
 
     private static long id(Exchange exchange) {

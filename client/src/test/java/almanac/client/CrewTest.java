@@ -1,0 +1,108 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.client.FakeHttpNode.Answer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Where an upload's parts go. */
+@Timeout(60)
+class CrewTest {
+    private static final Answer SAVED = Answer.ok("{'part': 1}");
+    private static final Csv PART = Csv.of("k\na\n");
+
+    private final AtomicReference<Answer> firstAnswers = new AtomicReference<>(SAVED);
+    private final AtomicReference<Answer> opening = new AtomicReference<>(SAVED);
+    private final FakeHttpNode first = new FakeHttpNode(request -> firstAnswers.get());
+    private final FakeHttpNode second = new FakeHttpNode(request -> SAVED);
+    private final FakeHttpNode entry =
+            new FakeHttpNode(request -> request.method().equals("POST") ? opening.get() : SAVED);
+
+    @AfterEach
+    void stop() {
+        Stream.of(entry, first, second).forEach(FakeHttpNode::close);
+    }
+
+    @Test
+    void partsGoStraightToTheBuildersInTurn() {
+        Upload upload = reachingBoth();
+        for (int part = 1; part <= 6; part++) {
+            upload.putPart(part, PART);
+        }
+        assertThat(entry.requests).isEmpty();
+        assertThat(List.of(first.requests, second.requests))
+                .allSatisfy(requests -> assertThat(requests)
+                        .hasSize(3)
+                        .allMatch(request -> "true".equals(request.headers().getFirst(Crew.DIRECT_HEADER))));
+    }
+
+    @Test
+    void behindAProxyNoOtherAddressIsTried() {
+        Upload upload = open(own -> "http://inside:7000");
+        upload.putPart(1, PART);
+        assertThat(entry.requests.get(1).headers()).doesNotContainKey(Crew.DIRECT_HEADER);
+        assertThat(first.probes.availablePermits() + first.requests.size()).isZero();
+    }
+
+    @Test
+    void buildersThatAreOutOfReachGetTheirPartsByWayOfANode() {
+        first.ignores = exchange -> true;
+        second.ignores = exchange -> true;
+        open(UnaryOperator.identity()).putPart(1, PART);
+        assertThat(entry.requests).hasSize(2);
+        assertThat(entry.requests.get(1).headers()).doesNotContainKey(Crew.DIRECT_HEADER);
+    }
+
+    @Test
+    void builderThatDiesCostsOnlyItsPart() {
+        costsOnePart(Answer.HANG_UP);
+    }
+
+    @Test
+    void builderThatFreezesCostsOnlyItsPart() {
+        costsOnePart(Answer.FREEZE);
+    }
+
+    @Test
+    void builderThatAnswersProbesButIsFarBehindLosesItsPart() {
+        costsOnePart(Answer.STALL);
+    }
+
+    private void costsOnePart(Answer fault) {
+        Upload upload = reachingBoth();
+        firstAnswers.set(fault);
+        upload.putPart(1, PART);
+        upload.putPart(2, PART);
+        assertThat(first.requests).isNotEmpty();
+        assertThat(second.requests)
+                .hasSize(2)
+                .extracting(FakeHttpNode.Request::key)
+                .contains(first.requests.get(0).key());
+    }
+
+    /** Returns once both builders have taken a part, since a probe may be late. */
+    private Upload reachingBoth() {
+        Upload upload = open(UnaryOperator.identity());
+        while (first.requests.isEmpty() || second.requests.isEmpty()) {
+            upload.putPart(1, PART);
+        }
+        Stream.of(entry, first, second).forEach(node -> node.requests.clear());
+        return upload;
+    }
+
+    private Upload open(UnaryOperator<String> entrysOwnUrl) {
+        opening.set(Answer.ok("{'upload': 'u', 'builders': ['" + first.url() + "', '" + second.url() + "']}")
+                .with("Almanac-Node", entrysOwnUrl.apply(entry.url().toString())));
+        return Almanac.connect(
+                        List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(Duration.ofMillis(300)))
+                .table("acme/prices")
+                .openUpload(UploadOptions.DEFAULT);
+    }
+}
