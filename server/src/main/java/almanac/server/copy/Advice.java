@@ -20,7 +20,9 @@ enum Advice {
     EVICT_FIRST(20),
     /** Since Linux 5.14. Before it, the pages come when they are touched. */
     POPULATE_TO_READ(22),
-    POPULATE_TO_WRITE(23);
+    POPULATE_TO_WRITE(23),
+    /** Into huge pages. Since Linux 6.1. */
+    COLLAPSE(25);
 
     private static final MethodHandle MADVISE = Libc.function("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
     private static final long PAGE_BYTES = pageBytes();
@@ -44,6 +46,10 @@ enum Advice {
         } catch (Throwable e) {
             throw new IllegalStateException("a mapping can't be advised", e);
         }
+    }
+
+    static long wholePages(long bytes) {
+        return Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
     }
 
     private static long pageBytes() {

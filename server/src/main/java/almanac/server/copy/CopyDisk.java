@@ -6,6 +6,8 @@ import almanac.server.disk.Disk;
 import almanac.server.store.Trash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -101,7 +103,20 @@ final class CopyDisk {
                 path,
                 () -> trash.reuse(path, expectedBytes)
                         ? FileChannel.open(path, StandardOpenOption.WRITE)
-                        : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+                        : createNew(path, expectedBytes));
+    }
+
+    boolean isInMemory() {
+        return RamDisk.is(disk);
+    }
+
+    /** To read, until the arena is closed. */
+    MemorySegment map(Path path, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return takesHugePages(channel.size())
+                    ? RamDisk.map(path, channel.size(), arena)
+                    : channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
     }
 
     long usableBytes() {
@@ -119,5 +134,22 @@ final class CopyDisk {
         } catch (IOException e) {
             LOG.warn("{} can't be deleted until the next start: {}", path, e.toString());
         }
+    }
+
+    private FileChannel createNew(Path path, long expectedBytes) throws IOException {
+        FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        try {
+            if (takesHugePages(expectedBytes)) {
+                RamDisk.takeHugePages(path, file, expectedBytes);
+            }
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    private boolean takesHugePages(long fileBytes) {
+        return isInMemory() && fileBytes >= RamDisk.HUGE_PAGE_BYTES;
     }
 }

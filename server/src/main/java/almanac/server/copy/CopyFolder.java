@@ -111,7 +111,7 @@ public final class CopyFolder implements MappedFiles {
                 new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond, troubles)),
                 Mappings.mostOnThisMachine());
         // A RAM disk's files are in memory, however many they are.
-        if (!Files.getFileStore(folder).type().equals("tmpfs")) {
+        if (!disk.isInMemory()) {
             FreeMemory free = new FreeMemory(Path.of("/"));
             Runnable look = () -> troubles.attempt("read the free memory", () -> noteMemory(free));
             upkeep.scheduleWithFixedDelay(look, 0, MEMORY_LOOK_MILLIS, TimeUnit.MILLISECONDS);

@@ -156,7 +156,7 @@ final class CopyMemory implements FileMemory {
 
     private static void populate(MemorySegment file) {
         for (long at = 0; at < file.byteSize() && file.scope().isAlive(); at += STEP_BYTES) {
-            if (!Advice.POPULATE_TO_READ.give(file, at, STEP_BYTES)) {
+            if (!Advice.POPULATE_TO_READ.give(file, at, STEP_BYTES) && file.isMapped()) {
                 file.asSlice(at, Math.min(STEP_BYTES, file.byteSize() - at)).load();
             }
         }

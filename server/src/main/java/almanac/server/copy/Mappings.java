@@ -6,7 +6,6 @@ import almanac.format.bytes.CorruptFileException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -92,8 +91,8 @@ final class Mappings {
     @SuppressWarnings("MustBeClosedChecker") // The arena lives until the file is released.
     MemorySegment map(Path path, Offer offer, boolean load, Consumer<MemorySegment> verify) throws IOException {
         Arena arena = Arena.ofShared();
-        try (FileChannel channel = FileChannel.open(path)) {
-            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        try {
+            MemorySegment bytes = disk.map(path, arena);
             memory.admit(bytes, load);
             verify.accept(bytes);
             mapped.put(path, new Mapping(arena, bytes, offer));

@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Runs `almanac bench replace`, and ends its output with where the CPU went while the file was sent, and after its last byte.
+
+usage: phases.py COMMAND...
+A cell is a kind of thread with its CPU seconds, of which so many in the kernel (k), and its busiest thread's share if that is high.
+"""
+import collections, glob, os, re, subprocess, sys, threading, time
+
+mark = f"PHASES={os.getpid()}".encode()
+command = subprocess.Popen(sys.argv[1:], env=os.environ | {"PHASES": str(os.getpid())}, stdout=subprocess.PIPE, text=True)
+roles, samples, replaces, kept, ready = {}, collections.deque(maxlen=1500), [], [], threading.Event()
+SHORT = {"vert.x-eventloo": "loop", "ForkJoinPool": "engine", "copy-download": "index", "store-stream": "stream", "store-bulk-writ": "write"}
+
+
+def role_of(process):
+    if process not in roles:
+        words = open(process + "/cmdline").read().split("\0")
+        if mark not in open(process + "/environ", "rb").read().split(b"\0"):
+            roles[process] = None
+        elif words[0].endswith("/java"):
+            roles[process] = re.sub(r"[-\d]+$", "", words[-2]) if words[-4].endswith("NodeMain") else "client"
+    return roles.get(process)
+
+
+def kind_of(role, name):
+    name = re.sub(r"[-#\d]+$", "", name)
+    name = "jit" if "Compiler" in name else "gc" if re.match("Z|G1|GC", name) else SHORT.get(name, name)
+    return role if role in ("pointer", "commit") else f"{role}/{name}"
+
+
+def sample():
+    found = {}
+    for process in glob.glob("/proc/[0-9]*"):
+        try:
+            for task in os.listdir(process + "/task") if role_of(process) else []:
+                with open(f"{process}/task/{task}/stat", "rb", buffering=0) as file:
+                    name, rest = file.read().split(b"(", 1)[1].rsplit(b")", 1)
+                user, kernel = rest.split(None, 13)[11:13]
+                found[task] = (roles[process], name, int(user) / 100, int(kernel) / 100)
+        except (OSError, IndexError):
+            pass
+    machine = [int(n) / 100 for n in open("/proc/stat").readline().split()[1:]]
+    return time.time(), found, max(int(line.split()[9]) for line in open("/proc/diskstats")) / 2048, machine
+
+
+def watch():
+    ready.wait()
+    while command.poll() is None:
+        samples.append(sample())
+        time.sleep(0.15)
+
+
+def show(label, start, end):
+    (then, before, written, was), (now, after, total, machine) = (min(samples, key=lambda s: abs(s[0] - t)) for t in (start, end))
+    used, kernel, busiest = (collections.Counter() for _ in range(3))
+    for task, (role, name, user, system) in after.items():
+        _, _, user_before, system_before = before.get(task, (0, 0, 0, 0))
+        kind, seconds = kind_of(role, name.decode()), user + system - user_before - system_before
+        used[kind] += seconds
+        kernel[kind] += system - system_before
+        busiest[kind] = max(busiest[kind], seconds / max(now - then, 0.01))
+    spent = [b - a for a, b in zip(was, machine)]
+    return (f"{label} {now - then:.1f} s: {sum(used.values()):.0f} CPU s, idle {spent[3] + spent[4]:.0f}, steal {spent[7]:.1f}, disk {total - written:.0f} MB: "
+            + "; ".join(f"{kind} {seconds:.1f}" + (f" k{kernel[kind]:.1f}" if kernel[kind] > 0.5 else "") + (f" {busiest[kind]:.0%}" if busiest[kind] > 0.5 else "")
+                        for kind, seconds in sorted(used.items()) if seconds > 0.1 * (now - then) + 0.1))
+
+
+threading.Thread(target=watch, daemon=True).start()
+for line in command.stdout:
+    print(line, end="", flush=True)
+    if "tables in" in line:
+        ready.set()
+    if found := re.search(r"sent in ([\d.]+) s, acknowledged at [\d.]+ s, live at ([\d.]+) s", line):
+        replaces.append((time.time(), *map(float, found.groups())))
+    if re.match("MISSED|WRONG|(lookup|visible).*worst_p99|replace_live", line):
+        kept.append(line.strip().replace("_worst_p99_ms", ""))
+print(next(line for line in open("/proc/cpuinfo") if "model name" in line).split(": ")[1], end="")
+for live_at, sent, live in replaces:
+    print(show("sent", live_at - live, live_at - live + sent), show("tail", live_at - live + sent, live_at), sep="\n")
+print(*kept)
+sys.exit(command.wait())
