@@ -103,6 +103,11 @@ public final class Residence {
         }
 
         @Override
+        public @Nullable MemorySegment inMemory() {
+            return isOnDisk() ? null : current;
+        }
+
+        @Override
         public int expect(long offset, int length) {
             if (isOnDisk()) {
                 memory.request(mapped, offset, length);

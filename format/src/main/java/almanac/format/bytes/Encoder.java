@@ -20,7 +20,7 @@ public final class Encoder {
     }
 
     public static int numberBytes(long value) {
-        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        return value >>> 7 == 0 ? 1 : (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
     }
 
     /** Writes a varint at {@code position} and returns the position after it. */

@@ -51,9 +51,12 @@ public final class Words {
 
     /** Quicker than the library's call for a few bytes. */
     public static boolean areEqual(byte[] one, int at, byte[] other, int otherAt, int length) {
-        return length <= Long.BYTES
-                ? ((get(one, at) ^ get(other, otherAt)) & firstBytes(length)) == 0
-                : Arrays.equals(one, at, at + length, other, otherAt, otherAt + length);
+        if (length > 2 * Long.BYTES || at > one.length - 2 * Long.BYTES || otherAt > other.length - 2 * Long.BYTES) {
+            return Arrays.equals(one, at, at + length, other, otherAt, otherAt + length);
+        }
+        long first = (get(one, at) ^ get(other, otherAt)) & firstBytes(length);
+        long second = (get(one, at + Long.BYTES) ^ get(other, otherAt + Long.BYTES)) & firstBytes(length - Long.BYTES);
+        return (first | second) == 0;
     }
 
     /** At least 57 bits, from so many bits after an offset. */

@@ -20,6 +20,14 @@ public record Rows(byte[] bytes, long[] spans) {
         return spans[index] != Span.ABSENT;
     }
 
+    public int countFound(int from, int to) {
+        int absent = 0;
+        for (int index = from; index < to; index++) {
+            absent += (int) (spans[index] >>> 63);
+        }
+        return to - from - absent;
+    }
+
     public int start(int index) {
         return Span.start(spans[index]);
     }

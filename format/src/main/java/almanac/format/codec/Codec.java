@@ -96,14 +96,44 @@ public final class Codec {
 
     /** Appends a row's first fields, each with its length. */
     public void unpack(byte[] row, int head, int fields, Buffer out) {
-        Form[] forms = this.forms;
-        int[] codeBounds = this.codeBounds;
+        int keyAt = out.size;
+        int tail = unpackKey(row, head, out);
+        int keyFrom = keyAt + Encoder.numberBytes(Words.number(out.bytes, keyAt));
+        unpack(row, head, tail, 1, fields, out, out.bytes, keyFrom, out.size - keyFrom);
+    }
+
+    /** Appends a row's cells, each with its length, if it has that key. Returns whether it has. */
+    public boolean unpackCellsOf(byte[] key, int from, int length, byte[] row, int head, Buffer out) {
+        int start = out.size;
+        int tail = unpackKey(row, head, out);
+        int end = out.size;
+        out.size = start;
+        if (Words.number(out.bytes, start) != length || !Words.areEqual(out.bytes, end - length, key, from, length)) {
+            return false;
+        }
+        unpack(row, head, tail, 1, forms.length, out, key, from, length);
+        return true;
+    }
+
+    private int unpackKey(byte[] row, int head, Buffer out) {
         int tail = head + headBytes;
         tail += (row[head] & 1) == 0 ? 0 : Encoder.numberBytes(Words.number(row, tail));
-        int keyAt = out.size;
-        int at = keyAt;
+        int code = (int) Words.bitsFrom(row, head, FIRST_BIT) & ~(-1 << (codeBounds[1] - FIRST_BIT));
+        if (code != 0 && forms[0] instanceof Pattern pattern) {
+            out.size = pattern.unpack(code, row, head, codeBounds[1], out.reach(out.size + room), out.size);
+            return tail;
+        }
+        return unpack(row, head, tail, 0, 1, out, row, 0, 0);
+    }
+
+    /** Appends the fields between two numbers, and returns where the tail goes on. */
+    private int unpack(
+            byte[] row, int head, int tail, int first, int fields, Buffer out, byte[] key, int keyFrom, int keyLength) {
+        Form[] forms = this.forms;
+        int[] codeBounds = this.codeBounds;
+        int at = out.size;
         byte[] bytes = out.reach(at + room);
-        for (int field = 0; field < fields; field++) {
+        for (int field = first; field < fields; field++) {
             int bit = codeBounds[2 * field];
             int codeEnd = codeBounds[2 * field + 1];
             int bits = (int) Words.bitsFrom(row, head, bit);
@@ -113,19 +143,20 @@ public final class Codec {
                 tail = columns[field].unpackText(row, tail, out, room);
                 bytes = out.bytes;
                 at = out.size;
+            } else if (forms[field] instanceof Dictionary dictionary) {
+                at = dictionary.unpack(code, bytes, at);
+            } else if (forms[field] instanceof Pattern pattern) {
+                at = pattern.unpack(code, row, head, codeEnd, bytes, at);
             } else if (blanks[field] > 0) {
                 int empty = Math.min(Integer.numberOfTrailingZeros(~bits), Math.min(blanks[field], fields - field));
                 Blank.unpack(bytes, at);
                 at += empty;
                 field += empty - 1;
-            } else if (forms[field] instanceof Pattern pattern) {
-                at = pattern.unpack(code, row, head, codeEnd, bytes, at);
-            } else if (forms[field] instanceof Dictionary dictionary) {
-                at = dictionary.unpack(code, bytes, at);
             } else {
-                at = SameAsKey.unpack(bytes, keyAt, at);
+                at = SameAsKey.unpack(key, keyFrom, keyLength, bytes, at);
             }
         }
         out.size = at;
+        return tail;
     }
 }

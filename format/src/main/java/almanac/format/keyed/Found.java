@@ -1,21 +1,21 @@
 package almanac.format.keyed;
 
+import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Span;
-import java.util.Arrays;
 
 /** The cells that a lookup has found so far, end to end. What it reads next is copied behind them, and checked there. */
 public final class Found {
     private static final int FIRST_READ_BYTES = 192;
 
-    private byte[] bytes;
+    private final Buffer buffer;
     private int size;
 
     public Found(int expectedBytes) {
-        bytes = new byte[FIRST_READ_BYTES + expectedBytes];
+        buffer = new Buffer(FIRST_READ_BYTES + expectedBytes);
     }
 
     public byte[] array() {
-        return bytes;
+        return buffer.bytes;
     }
 
     public int size() {
@@ -24,16 +24,21 @@ public final class Found {
 
     /** The array, at least that long. */
     public byte[] reserve(int end) {
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(end, 2 * size + FIRST_READ_BYTES));
-        }
-        return bytes;
+        return buffer.reach(end);
+    }
+
+    /** For appending behind the cells. */
+    public Buffer behind() {
+        buffer.size = size;
+        return buffer;
     }
 
     /** Moves a span that lies behind the cells to their end, and returns where it is then. */
     public long keep(long span) {
         int length = Span.length(span);
-        System.arraycopy(bytes, Span.start(span), bytes, size, length);
+        if (Span.start(span) != size) {
+            System.arraycopy(buffer.bytes, Span.start(span), buffer.bytes, size, length);
+        }
         size += length;
         return Span.of(size - length, length);
     }

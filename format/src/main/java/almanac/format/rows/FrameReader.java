@@ -56,6 +56,12 @@ final class FrameReader {
         return next;
     }
 
+    /** Appends the cells of the row at an offset if it has that key, and returns whether it has. */
+    boolean readCellsOf(byte[] key, int from, int length, OpenFrame in, int offset, Buffer out) {
+        int head = load(in, offset, after(in, offset));
+        return in.frame().codec().unpackCellsOf(key, from, length, window.bytes, head, out);
+    }
+
     /** Where a stripe starts. The one after the last starts where the rows end. */
     int startOfStripe(OpenFrame in, int stripe) {
         int map = load(in, in.frame().stripesAt(), in.frame().stripesAt() + Frame.STRIPE_MAP_BYTES);

@@ -34,6 +34,7 @@ public final class IndexedRows {
     private final IndexLayout layout;
     private final StripeSet stripes;
     private final Source[] index;
+    private final int usualRowBytes;
 
     /** Each partition of these stripes has its file, in order. */
     public IndexedRows(OpenRows rows, IndexLayout layout, StripeSet stripes, List<? extends Source> indexFiles) {
@@ -42,6 +43,8 @@ public final class IndexedRows {
         }
         this.rows = rows;
         this.layout = layout;
+        this.usualRowBytes =
+                (int) (rows.set().recordBytes() / Math.max(1, rows.set().rows()));
         this.stripes = stripes;
         index = new Source[layout.partitions()];
         Arrays.fill(index, MISSING);
@@ -64,6 +67,11 @@ public final class IndexedRows {
     /** For work that goes over the rows, and needs no index. */
     public OpenRows all() {
         return rows;
+    }
+
+    /** What a row's key and cells take on average. */
+    public int usualRowBytes() {
+        return usualRowBytes;
     }
 
     /** For one thread, which expects at most so many keys at a time. */

@@ -1,5 +1,11 @@
 package almanac.format.rows;
 
+import almanac.format.bytes.Buffer;
+import almanac.format.bytes.Misses;
+import almanac.format.bytes.Span;
+import almanac.format.keyed.Found;
+import java.lang.foreign.MemorySegment;
+
 /** Finds keys' first rows through an index, whether that is in memory or on a disk. One thread at a time. */
 public final class RowSearch {
     private static final int NONE = -1;
@@ -7,6 +13,7 @@ public final class RowSearch {
     private final OpenRows rows;
     private final IndexLayout layout;
     private final Source[] index;
+    private final Misses misses;
     private final Checks checks = new Checks();
     private final FrameReader reader = new FrameReader(0);
     private final UnpackedRow row = new UnpackedRow();
@@ -33,6 +40,7 @@ public final class RowSearch {
         this.index = index;
         frames = new int[mostKeys];
         offsets = new int[mostKeys];
+        misses = new Misses(mostKeys + 1);
     }
 
     /**
@@ -40,34 +48,33 @@ public final class RowSearch {
      * of different keys overlap.
      */
     public void expect(long[] hashes, int from, int to) {
-        int sum = 0;
-        for (int key = from; key < to; key++) {
-            // With the next line, in which a full one goes on.
-            int first = Math.min(layout.line(hashes[key]), layout.lines - 2);
-            sum += index[layout.partition(hashes[key])].expect(
-                    (long) first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+        if (to - from > 1) {
+            loadLines(hashes, from, to);
         }
         for (int key = 0; key < to - from; key++) {
             long position = candidate(hashes[from + key], 0);
             frames[key] = position == NONE ? NONE : rows.frameOf(position);
             offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
         }
-        for (int key = 0; key < to - from; key++) {
-            if (frames[key] != NONE) {
-                OpenFrame in = rows.frame(frames[key]);
-                sum += in.expect(
-                        offsets[key],
-                        Math.min(
-                                in.frame().rowBytes(), offsets[key] + in.frame().longestRow()));
-            }
-        }
-        loaded += sum;
+        loadRows(to - from);
     }
 
     /** As {@link #find}, for the expected key with that number. */
     public boolean findExpected(int key, long hash, byte[] keys, int from, int to) {
         return frames[key] != NONE
                 && (read(frames[key], offsets[key]).hasKey(keys, from, to) || find(hash, keys, from, to, 1));
+    }
+
+    /** Unpacks the cells of the expected key with that number behind what has been found, and returns their span there. */
+    public long cellsOfExpected(int key, long hash, byte[] keys, int from, int to, Found found) {
+        if (frames[key] == NONE) {
+            return Span.ABSENT;
+        }
+        Buffer out = found.behind();
+        if (reader.readCellsOf(keys, from, to - from, rows.frame(frames[key]), offsets[key], out)) {
+            return Span.of(found.size(), out.size - found.size());
+        }
+        return find(hash, keys, from, to, 1) ? row.copyCells(found) : Span.ABSENT;
     }
 
     /** Whether there is a {@link #row} with the key. */
@@ -88,6 +95,41 @@ public final class RowSearch {
     /** Sets a cursor on it. */
     public void place(StripeCursor cursor) {
         cursor.set(rows.frame(frame), number(), nextOffset);
+    }
+
+    /** Each with the next line, in which a full one goes on. */
+    private void loadLines(long[] hashes, int from, int to) {
+        for (int key = from; key < to; key++) {
+            int first = Math.min(layout.line(hashes[key]), layout.lines - 2);
+            expect(index[layout.partition(hashes[key])], first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+        }
+        misses.load();
+    }
+
+    private void loadRows(int keys) {
+        for (int key = 0; key < keys; key++) {
+            if (frames[key] != NONE) {
+                OpenFrame in = rows.frame(frames[key]);
+                int first = Blocks.of(offsets[key]);
+                int end = Math.min(
+                        in.frame().rowBytes(), offsets[key] + in.frame().longestRow());
+                expect(in.source(), in.offsetOf(first), (Blocks.upTo(end) - first) * Blocks.BYTES);
+            }
+        }
+        misses.load();
+    }
+
+    private void expect(Source source, int offset, int length) {
+        MemorySegment bytes = source.inMemory();
+        if (bytes == null) {
+            loaded += source.expect(offset, length);
+            return;
+        }
+        misses.add(bytes, offset);
+        // The processor follows a still longer read by itself.
+        if (length > Misses.BYTES) {
+            misses.add(bytes, offset + Misses.BYTES);
+        }
     }
 
     private boolean find(long hash, byte[] keys, int from, int to, int misled) {

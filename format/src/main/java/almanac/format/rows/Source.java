@@ -2,6 +2,7 @@ package almanac.format.rows;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of a row file or an index, in memory or on a disk. Nothing that it returns is trusted before it is checked. */
 public interface Source {
@@ -19,12 +20,22 @@ public interface Source {
 
     void copy(long offset, byte[] target, int at, int length);
 
+    /** All its bytes, if they are in memory just now. They are only loaded ahead, in place of {@link #expect}. */
+    default @Nullable MemorySegment inMemory() {
+        return null;
+    }
+
     record InMemory(MemorySegment bytes) implements Source {
         private static final int CACHE_LINE_BYTES = 64;
 
         @Override
         public long size() {
             return bytes.byteSize();
+        }
+
+        @Override
+        public MemorySegment inMemory() {
+            return bytes;
         }
 
         @Override

@@ -23,7 +23,7 @@ public final class UnpackedRow {
     }
 
     /** Copies its cells behind what has been found, and returns their span there. */
-    public long copyCells(Found found) {
+    long copyCells(Found found) {
         int cells = cellsStart();
         int length = fields.size - cells;
         System.arraycopy(fields.bytes, cells, found.reserve(found.size() + length), found.size(), length);

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Probe {
     private static final long UNDECIDED = -2;
     private static final int FIRST_ROW_BYTES = 24;
+    /** The most room that is made before the rows are found. */
+    private static final int MOST_AHEAD_BYTES = 128 << 10;
 
     /** What is loaded ahead for more keys than this has left the cache by their turn. */
     private static final int KEYS_PER_PASS = 128;
@@ -45,7 +47,7 @@ final class Probe {
     @SuppressWarnings("unused")
     private int loaded;
 
-    Probe(Keys keys, KeyHash hash, int maxBytes) {
+    Probe(Keys keys, KeyHash hash, int maxBytes, int usualRowBytes) {
         this.keys = keys;
         this.maxBytes = maxBytes;
         openCount = keys.count();
@@ -57,7 +59,8 @@ final class Probe {
             hashes[index] = hash.of(keys.bytes(), keys.start(index), keys.length(index));
             spans[index] = UNDECIDED;
         }
-        found = new Found(FIRST_ROW_BYTES * openCount);
+        found = new Found(
+                (int) Math.min((long) Math.max(FIRST_ROW_BYTES, usualRowBytes) * openCount, MOST_AHEAD_BYTES));
     }
 
     /** The layers of edits, then those of differences, each newest first. */
@@ -88,9 +91,10 @@ final class Probe {
             search.expect(hashes, from, to);
             for (int at = from; at < to && found.size() <= maxBytes; at++) {
                 int index = open[at];
-                boolean isThere =
-                        search.findExpected(at - from, hashes[at], keys.bytes(), keys.start(index), keys.ends()[index]);
-                takeFileRow(index, isThere ? search.row().copyCells(found) : Span.ABSENT);
+                takeFileRow(
+                        index,
+                        search.cellsOfExpected(
+                                at - from, hashes[at], keys.bytes(), keys.start(index), keys.ends()[index], found));
             }
         }
     }

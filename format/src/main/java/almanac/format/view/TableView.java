@@ -144,7 +144,7 @@ public final class TableView {
     /** The same for a {@link #lookup}. */
     public PartialLookup beginStored(Keys keys, int maxBytes) {
         IndexedRows held = requireNonNull(rows);
-        Probe probe = new Probe(keys, hash, maxBytes);
+        Probe probe = new Probe(keys, hash, maxBytes, rows == null ? 0 : rows.usualRowBytes());
         if (runs.length > 0) {
             probe.runs(runs);
         }
@@ -155,7 +155,7 @@ public final class TableView {
 
     /** Finds the rows of stored keys, or returns null if they hold more than {@code maxBytes}. */
     public @Nullable Rows lookup(Keys keys, int maxBytes) {
-        Probe probe = new Probe(keys, hash, maxBytes);
+        Probe probe = new Probe(keys, hash, maxBytes, rows == null ? 0 : rows.usualRowBytes());
         if (runs.length > 0) {
             probe.runs(runs);
         }

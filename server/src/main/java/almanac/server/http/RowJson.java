@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
@@ -54,10 +54,9 @@ public final class RowJson {
             if (column == keyIndex) {
                 escape(out, keys.bytes(), keys.start(index), keys.ends()[index]);
             } else {
-                Decoder cell = new Decoder(cells, position);
-                int length = cell.count();
-                position = cell.position() + length;
-                escape(out, cells, cell.position(), position);
+                int length = Words.number(cells, position);
+                position += Encoder.numberBytes(length) + length;
+                escape(out, cells, position - length, position);
             }
         }
         out.raw(between[columns], 0, between[columns].length);
@@ -74,6 +73,32 @@ public final class RowJson {
     }
 
     private static void escape(Encoder out, byte[] text, int from, int to) {
+        byte[] target = out.reserve(to - from + Long.BYTES).array();
+        int shift = out.size() - from;
+        int plainFrom = from;
+        // A word at a time, up to the first that may need an escape.
+        for (; plainFrom < to && plainFrom <= text.length - Long.BYTES; plainFrom += Long.BYTES) {
+            long word = Words.get(text, plainFrom);
+            if ((toEscape(word) & Words.firstBytes(to - plainFrom)) != 0) {
+                break;
+            }
+            Words.set(target, plainFrom + shift, word);
+        }
+        out.cutTo(Math.min(plainFrom, to) + shift);
+        if (plainFrom < to) {
+            escapeBytes(out, text, plainFrom, to);
+        }
+    }
+
+    /** Sets the top bit of the first byte that is a control character, a quote or a backslash, and of none before it. */
+    private static long toEscape(long word) {
+        long below = (word - ' ' * Words.ONES)
+                | ((word ^ '"' * Words.ONES) - Words.ONES)
+                | ((word ^ '\\' * Words.ONES) - Words.ONES);
+        return below & ~word & (Words.ONES << 7);
+    }
+
+    private static void escapeBytes(Encoder out, byte[] text, int from, int to) {
         int plainFrom = from;
         for (int at = from; at < to; at++) {
             byte[] escape = ESCAPES[text[at] & 0xff];

@@ -17,13 +17,13 @@ final class Meter {
         commands++;
     }
 
-    void key(Tally of, boolean found) {
+    void keys(Tally of, int asked, int found) {
         if (!of.equals(tally)) {
             flush();
             tally = of;
         }
-        keys++;
-        hits += found ? 1 : 0;
+        keys += asked;
+        hits += found;
     }
 
     void flush() {

@@ -44,9 +44,7 @@ final class ReadCommands {
         int firstKey = reads.keyCount();
         if (form == Form.LOOKUP) {
             Part part = reads.partFor(tableOfLookup(command, grant, minVersion), minVersion);
-            for (int key = form.firstKey(); key < end; key++) {
-                reads.addKey(part, command.array(), command.start(key), command.length(key));
-            }
+            reads.addKeys(part, command, form.firstKey(), end);
         } else {
             try {
                 addKeysWithTables(reads, command, end, grant);

@@ -65,9 +65,16 @@ final class ReadReplies {
             failed.table.tally.refused(requireNonNull(failed.problem).code());
             return;
         }
+        if (read.form() == Form.LOOKUP) {
+            int keys = read.endKey() - read.firstKey();
+            int place = reads.placeOf(read.firstKey());
+            meter.keys(
+                    first.table.tally, keys, requireNonNull(first.answer).rows().countFound(place, place + keys));
+            return;
+        }
         for (int key = read.firstKey(); key < read.endKey(); key++) {
             Part part = reads.partOf(key);
-            meter.key(part.table.tally, isFound(part, reads.placeOf(key)));
+            meter.keys(part.table.tally, 1, isFound(part, reads.placeOf(key)) ? 1 : 0);
         }
     }
 
@@ -108,12 +115,13 @@ final class ReadReplies {
         Answer answer = requireNonNull(part.answer);
         Keys keys = part.keys();
         int columns = answer.schema().columns().size();
+        int keyIndex = answer.schema().keyIndex();
+        Rows rows = answer.rows();
         int end = out.size() + Turn.SLICE_BYTES;
         int item = firstItem;
         do {
-            if (answer.rows().found(firstPlace + item)) {
-                out.head('*', columns);
-                values(keys, answer, firstPlace + item, 0, columns, null);
+            if (rows.found(firstPlace + item)) {
+                out.row(keys, rows, firstPlace + item, columns, keyIndex);
             } else {
                 out.nil(resp3);
             }

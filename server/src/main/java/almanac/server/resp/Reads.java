@@ -126,16 +126,47 @@ final class Reads {
         return part;
     }
 
-    /** A key that is too long for any row to have goes in as the empty one, which none has either. */
     void addKey(Part part, byte[] source, int from, int sentLength) {
-        int length = sentLength > Limits.KEY_BYTES ? 0 : sentLength;
+        int length = storedLength(sentLength);
         Bytes.copy(source, from, keyBytes, size, length);
-        size += length;
-        keyEnds[keyCount] = size;
+        keyEnds[keyCount] = size + length;
         partOfKey[keyCount] = part.number;
-        placeInPart[keyCount++] = part.count++;
-        part.bytes += length;
-        expectedBytes += part.table.bytesPerKey;
+        placeInPart[keyCount] = part.count;
+        added(part, 1, length);
+    }
+
+    /** Adds a command's arguments between two numbers as keys, as {@link #addKey} does. */
+    void addKeys(Part part, RespParser command, int from, int to) {
+        byte[] source = command.array();
+        int at = size;
+        int key = keyCount;
+        for (int argument = from; argument < to; argument++, key++) {
+            int length = storedLength(command.length(argument));
+            Bytes.copy(source, command.start(argument), keyBytes, at, length);
+            at += length;
+            keyEnds[key] = at;
+            partOfKey[key] = part.number;
+            placeInPart[key] = part.count + argument - from;
+        }
+        added(part, to - from, at - size);
+    }
+
+    private void added(Part part, int keys, int bytes) {
+        size += bytes;
+        keyCount += keys;
+        part.count += keys;
+        part.bytes += bytes;
+        expectedBytes += (long) keys * part.table.bytesPerKey;
+    }
+
+    /** A key that is too long for any row to have goes in as the empty one, which none has either. */
+    private static int storedLength(int sentLength) {
+        return sentLength > Limits.KEY_BYTES ? 0 : sentLength;
+    }
+
+    /** Takes back the last command. */
+    void removeLast() {
+        removeKeysFrom(commands.removeLast().firstKey());
     }
 
     /** Takes back the keys from that one on, of a command that was refused. */
@@ -143,6 +174,7 @@ final class Reads {
         while (keyCount > firstKey) {
             Part part = partOf(--keyCount);
             part.count--;
+            expectedBytes -= part.table.bytesPerKey;
             part.bytes -= size - keyStart(keyCount);
             size = keyStart(keyCount);
         }

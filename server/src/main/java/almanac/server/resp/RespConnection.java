@@ -286,12 +286,18 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 || command.commandBytes() > Turn.GATHERED_BYTES) {
             return false;
         }
+        long bytesBefore = gathered.expectedBytes();
         try {
             turn.commands.add(gathered, form, command, this, session);
-            return true;
         } catch (AlmanacException _) {
             return false;
         }
+        // A reply of more than a slice is made alone, and what was found for it here would be looked up again.
+        boolean isLarge = gathered.expectedBytes() - bytesBefore > Turn.SLICE_BYTES;
+        if (isLarge) {
+            gathered.removeLast();
+        }
+        return !isLarge;
     }
 
     private void run(@Nullable Form form, RespParser command) {

@@ -3,10 +3,16 @@ package almanac.server.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Problem;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
+import almanac.format.bytes.Words;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Encodes RESP's values. The connections of one event loop share a writer, and each leaves it empty. */
 final class RespWriter {
@@ -17,6 +23,14 @@ final class RespWriter {
 
     private static final byte[] NIL_OF_RESP2 = "$-1\r\n".getBytes(UTF_8);
     private static final byte[] NIL_OF_RESP3 = "_\r\n".getBytes(UTF_8);
+
+    /** A cell's head and its line break. */
+    private static final int MAX_CELL_FRAME_BYTES = 15;
+    /** For each length that is stored in one byte, a line break and the head of such a bulk string. */
+    private static final long[] CELL_HEADS = IntStream.range(0, 128)
+            .mapToLong(
+                    length -> Bytes.longAt(Arrays.copyOf(("\r\n$" + length + "\r\n").getBytes(UTF_8), Long.BYTES), 0))
+            .toArray();
 
     private byte[] buffer = new byte[KEPT_BYTES];
     private int size;
@@ -103,6 +117,46 @@ final class RespWriter {
         Bytes.copy(source, from, out, at, length);
         Bytes.putShort(out, at + length, Bytes.LINE_BREAK);
         size = at + length + 2;
+    }
+
+    /** A found row, as an array of its cells. */
+    void row(Keys keys, Rows rows, int place, int columns, int keyIndex) {
+        int keyStart = keys.start(place);
+        int keyLength = keys.ends()[place] - keyStart;
+        long span = rows.spans()[place];
+        reserve(Span.length(span) + keyLength + MAX_CELL_FRAME_BYTES * columns + MAX_HEAD_BYTES + Bytes.SLACK);
+        byte[] out = buffer;
+        byte[] cells = rows.bytes();
+        int position = Span.start(span);
+        // Each line break is written with the head that follows it.
+        int at = putHead(out, size, '*', columns) - 2;
+        for (int column = 0; column < columns; column++) {
+            if (column == keyIndex) {
+                at = putCell(out, at, keys.bytes(), keyStart, keyLength);
+            } else {
+                int length = Words.number(cells, position);
+                position += length < CELL_HEADS.length ? 1 : Encoder.numberBytes(length);
+                at = putCell(out, at, cells, position, length);
+                position += length;
+            }
+        }
+        Bytes.putShort(out, at, Bytes.LINE_BREAK);
+        size = at + 2;
+    }
+
+    /** A line break, and then a bulk string without its last. */
+    private static int putCell(byte[] out, int position, byte[] source, int from, int length) {
+        int at;
+        if (length < CELL_HEADS.length) {
+            long head = CELL_HEADS[length];
+            Bytes.putLong(out, position, head);
+            at = position + Long.BYTES - (Long.numberOfLeadingZeros(head) >>> 3);
+        } else {
+            Bytes.putShort(out, position, Bytes.LINE_BREAK);
+            at = putLongHead(out, position + 2, '$', length);
+        }
+        Bytes.copy(source, from, out, at, length);
+        return at + length;
     }
 
     void raw(byte[] bytes) {
