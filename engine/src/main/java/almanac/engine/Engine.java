@@ -11,6 +11,7 @@ import almanac.engine.copy.Copies;
 import almanac.engine.copy.CopyFiles;
 import almanac.engine.copy.CopyRanges;
 import almanac.engine.copy.LateRoutes;
+import almanac.engine.copy.OwnShare;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
@@ -112,7 +113,7 @@ public final class Engine {
                 : null;
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
-        lookups = new Lookups(node, copies, rates, budget);
+        lookups = new Lookups(node, copies, rowSets, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);
@@ -134,7 +135,8 @@ public final class Engine {
                 openFiles,
                 rowSets,
                 new LateRoutes(node.id(), node.holders(), node.members()::isLive, scheduler::random),
-                new CopyRanges(scheduler, node.workspace(), openFiles));
+                new CopyRanges(scheduler, node.workspace(), openFiles),
+                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets));
         return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, files);
     }
 

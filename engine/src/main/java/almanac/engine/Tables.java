@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.copy.Census;
+import almanac.engine.copy.Holdings;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
@@ -55,8 +57,8 @@ public final class Tables {
 
     private static final int MAX_COPIES = 1000;
 
-    /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
-    public record CopyVersion(String node, @Nullable Long version) {}
+    /** {@code version} is null if the node didn't answer, and 0 if it is still loading any of its shards. */
+    public record CopyVersion(String node, @Nullable Long version, List<Integer> shards) {}
 
     /**
      * @param kept the versions that outlast the history, newest first
@@ -205,16 +207,8 @@ public final class Tables {
         Counted counted = count(name, history.existing(name));
         Table table = counted.table();
         Placement placement = node.placement(name);
-        Map<String, CompletableFuture<Census.Report>> asked = new LinkedHashMap<>();
-        for (String holder : placement.holders()) {
-            asked.put(holder, node.calls().send(holder, new Census.Ask(name, 0, 0, Census.Depth.VERSION), ASK_MILLIS));
-        }
-        List<CopyVersion> copies = new ArrayList<>();
-        asked.forEach((holder, report) -> {
-            boolean answered = node.scheduler().awaitDone(report, node.members().isLive(holder) ? ASK_MILLIS : 10)
-                    && !report.isCompletedExceptionally();
-            copies.add(new CopyVersion(holder, answered ? node.await(report).version() : null));
-        });
+        List<CopyVersion> copies =
+                copiesOf(name, placement.sharding(table.base().file().shards()));
         long oldest = history.oldestVersion(table);
         Base base = table.base();
         long afterUpload = base.replace(
@@ -229,6 +223,21 @@ public final class Tables {
                 history.keepsUndo(table) ? table.lineage().tenure() : null,
                 placement,
                 copies);
+    }
+
+    private List<CopyVersion> copiesOf(TableName name, Sharding sharding) {
+        Map<String, CompletableFuture<Holdings.Holding>> asked = new LinkedHashMap<>();
+        for (String holder : sharding.holders()) {
+            asked.put(holder, node.calls().send(holder, new Holdings.Ask(name, sharding.count(), 0, 0), ASK_MILLIS));
+        }
+        List<CopyVersion> copies = new ArrayList<>();
+        asked.forEach((holder, report) -> {
+            boolean answered = node.scheduler().awaitDone(report, node.members().isLive(holder) ? ASK_MILLIS : 10)
+                    && !report.isCompletedExceptionally();
+            List<Integer> shards = sharding.shardsOf(holder);
+            copies.add(new CopyVersion(holder, answered ? node.await(report).versionOf(shards) : null, shards));
+        });
+        return copies;
     }
 
     /** Reads each copy whole, and compares it with the same version in the store. */

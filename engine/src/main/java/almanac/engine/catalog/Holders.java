@@ -1,5 +1,7 @@
 package almanac.engine.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.cluster.Members;
 import almanac.engine.core.TableName;
 import almanac.format.rows.StripeSet;
@@ -21,18 +23,31 @@ public final class Holders {
 
     /** The nodes that follow the table's commits, and so each have a version of it. */
     public List<String> all(TableName table) {
-        Placement placement = catalog.get(Placement.FAMILY, table.toString());
-        return placement == null ? List.of() : placement.holders();
+        return placement(table).holders();
     }
 
-    /** The nodes that have the rows of the table's file, and fetch those of its next. A copy is whole, so these are all. */
+    public List<String> live(TableName table) {
+        return all(table).stream().filter(members::isLive).toList();
+    }
+
+    /** Whether some of them may lack rows. */
+    public boolean isSharded(TableName table) {
+        return !placement(table).shardings().isEmpty();
+    }
+
+    /** Who holds what of a file in so many shards, be it the present one, the next or the last. */
+    public Sharding sharding(TableName table, int shards) {
+        return placement(table).sharding(shards);
+    }
+
+    /** The nodes that have any rows of the table's present file. */
     public List<String> ofFile(TableName table) {
-        return all(table);
+        return placement(table).present().holders();
     }
 
     /** What a node is to hold of a file in so many shards. */
     public StripeSet stripesOf(TableName table, String node, int shards) {
-        return all(table).contains(node) ? StripeSet.ALL : StripeSet.NONE;
+        return StripeSet.ofShards(sharding(table, shards).shardsOf(node), shards);
     }
 
     public List<String> liveOfFile(TableName table) {
@@ -44,5 +59,9 @@ public final class Holders {
         return catalog.stream(Placement.FAMILY, "", "")
                 .filter(placed -> placed.get().holders().contains(node))
                 .map(placed -> TableName.parse(placed.name()));
+    }
+
+    private Placement placement(TableName table) {
+        return requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT);
     }
 }

@@ -8,25 +8,43 @@ import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A table's settings, and the serving nodes that hold its copies. */
-public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, List<String> holders) {
+/**
+ * A table's settings, and the serving nodes that hold its copies.
+ *
+ * @param copies how many nodes should hold each shard
+ * @param holders all that follow the table's edits
+ * @param shards how many shards its next file gets, or null for {@code auto}
+ * @param shardings who holds what of the present file, and then of files with other numbers of shards that are arriving or
+ *     have just been replaced. Empty if every holder has the whole file
+ */
+public record Placement(
+        int copies,
+        boolean overwriteEdits,
+        EditPolicy policy,
+        List<String> holders,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer shards,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Sharding> shardings) {
     public static final Family<Placement> FAMILY = Family.of("placement/", Placement.class);
     public static final Placement DEFAULT = of(3);
 
-    /** A record from 0.1.0 has no policy. */
+    /** A record from 0.1.0 has no policy, and one from 0.2.0 no shardings. */
     public Placement {
         policy = requireNonNullElse(policy, EditPolicy.UNSET);
+        shardings = requireNonNullElse(shardings, List.of());
     }
 
     /** Of a new table. */
     public static Placement of(int copies) {
-        return new Placement(copies, false, EditPolicy.UNSET, List.of());
+        return new Placement(copies, false, EditPolicy.UNSET, List.of(), null, List.of());
     }
 
     /** Names the settings, whoever holds the copies. */
@@ -35,18 +53,103 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
     }
 
     public Placement withAtLeast(int least) {
-        return copies >= least ? this : new Placement(least, overwriteEdits, policy, holders);
+        return copies >= least ? this : withSettings(least, overwriteEdits, policy);
     }
 
+    public Placement withSettings(int copiesOfEach, boolean overwrites, EditPolicy editPolicy) {
+        return new Placement(copiesOfEach, overwrites, editPolicy, holders, shards, shardings);
+    }
+
+    /** Null is {@code auto}. */
+    public Placement withShards(@Nullable Integer count) {
+        return new Placement(copies, overwriteEdits, policy, holders, count, shardings);
+    }
+
+    /** Each of them has the whole file. */
     public Placement heldBy(List<String> nodes) {
-        return new Placement(copies, overwriteEdits, policy, nodes);
+        return new Placement(copies, overwriteEdits, policy, nodes, shards, List.of());
+    }
+
+    /** The present file's comes first. */
+    public Placement heldAs(List<Sharding> all) {
+        if (all.size() == 1 && all.getFirst().count() == 1) {
+            return heldBy(all.getFirst().holders());
+        }
+        List<String> nodes = all.stream()
+                .flatMap(sharding -> sharding.holders().stream())
+                .distinct()
+                .toList();
+        return new Placement(copies, overwriteEdits, policy, nodes, shards, List.copyOf(all));
+    }
+
+    /** At least the present file's, which is the first. */
+    public List<Sharding> allShardings() {
+        return shardings.isEmpty() ? List.of(Sharding.whole(holders)) : shardings;
+    }
+
+    /** Who holds what of the present file. */
+    public Sharding present() {
+        return allShardings().getFirst();
+    }
+
+    /** Null unless holders have been chosen for a file with so many shards. */
+    public @Nullable Sharding chosenFor(int count) {
+        for (Sharding sharding : allShardings()) {
+            if (sharding.count() == count) {
+                return sharding;
+            }
+        }
+        return null;
+    }
+
+    /** Who holds what of a file with so many shards. Every shard has holders, whether or not any were chosen for it. */
+    public Sharding sharding(int count) {
+        Sharding chosen = chosenFor(count);
+        return chosen != null ? chosen : present().resized(count);
+    }
+
+    /** In place of the one that has as many shards, or else beside the others. */
+    public Placement with(Sharding sharding) {
+        List<Sharding> all = new ArrayList<>(allShardings());
+        all.replaceAll(other -> other.count() == sharding.count() ? sharding : other);
+        if (!all.contains(sharding)) {
+            all.add(sharding);
+        }
+        return heldAs(all);
+    }
+
+    /** Once the present file has so many shards. The former holders stay until the balancer finds them spare. */
+    public Placement showing(int count, Members members, Catalog catalog, TableName table) {
+        if (present().count() == count) {
+            return this;
+        }
+        Sharding next = chosenFor(count);
+        if (next == null) {
+            List<String> nodes = takers(members, catalog, table);
+            nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
+            next = Sharding.deal(count, copies, nodes.isEmpty() ? holders : nodes, members::zoneOf, _ -> count);
+        }
+        List<Sharding> all = new ArrayList<>(allShardings());
+        all.remove(next);
+        all.addFirst(next);
+        return heldAs(all);
+    }
+
+    /** The serving nodes that can be given more of a table now, in the order in which its name prefers them. */
+    public static List<String> takers(Members members, Catalog catalog, TableName table) {
+        List<String> nodes = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
+        nodes.removeIf(node -> !members.isLive(node) || members.isLeaving(node) || Draining.includes(catalog, node));
+        return nodes;
     }
 
     /**
      * With as many holders as it wants and can get, spread over zones. A draining node is added only if no other holder is
-     * alive. All that it has stay, even too many: only the balancer knows which can be spared.
+     * alive. All that it has stay, even too many: only the balancer knows which can be spared. Shards are left to it too.
      */
     public Placement on(Members members, Catalog catalog, TableName table) {
+        if (!shardings.isEmpty()) {
+            return this;
+        }
         Set<String> nodes = new LinkedHashSet<>(holders);
         nodes.retainAll(members.with(Role.SERVE));
         int wanted = Math.max(copies, nodes.size());

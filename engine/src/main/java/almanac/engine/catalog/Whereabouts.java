@@ -13,6 +13,7 @@ public record Whereabouts(boolean exists, List<String> holders) {
             return NOWHERE;
         }
         Placement placement = catalog.get(Placement.FAMILY, table.toString());
-        return new Whereabouts(true, placement == null ? List.of() : placement.holders());
+        return new Whereabouts(
+                true, placement == null ? List.of() : placement.present().holders());
     }
 }

@@ -250,7 +250,7 @@ final class Marks {
                 base.past(),
                 kept,
                 oldestClaim,
-                table.bytes(),
+                table.copyBytes(),
                 snapshot.commit().revision(),
                 snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
     }

@@ -68,6 +68,7 @@ public final class Calls {
     private final Permits heavyCoding;
 
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Function<Decoder, CompletableFuture<byte[]>>> atOnce = new ConcurrentHashMap<>();
     private final AtomicLong onwardBytes = new AtomicLong();
 
     public Calls(String self, Scheduler scheduler, Peers peers) {
@@ -94,6 +95,16 @@ public final class Calls {
             throw new IllegalArgumentException(
                     type.getName() + " has the tag of " + former.type().getName());
         }
+    }
+
+    /** For calls that code their own bytes, after the tag. {@code answer} runs on the thread that brings one, and must not wait. */
+    public void answerAtOnce(String tag, Function<Decoder, CompletableFuture<byte[]>> answer) {
+        atOnce.put(tag, answer);
+    }
+
+    /** Sends such a call to another node. One that is small, with its reply, takes the quickest way. Any thread. */
+    public CompletableFuture<byte[]> sendAtOnce(String node, byte[] message, boolean isSmall, long timeoutMillis) {
+        return isSmall ? peers.sendSmall(node, message, timeoutMillis) : peers.send(node, message, timeoutMillis);
     }
 
     /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only. */
@@ -137,6 +148,10 @@ public final class Calls {
     public CompletableFuture<byte[]> receive(byte[] message) {
         Decoder in = new Decoder(message);
         String name = in.text();
+        Function<Decoder, CompletableFuture<byte[]>> answer = atOnce.get(name);
+        if (answer != null) {
+            return answer.apply(in);
+        }
         if (name.equals(ONWARD)) {
             String node = in.text();
             long timeoutMillis = in.number();

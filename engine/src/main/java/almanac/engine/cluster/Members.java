@@ -212,8 +212,11 @@ public final class Members {
 
     /** Puts last the nodes whose percentage doesn't yet, or no longer, take in the work that has this hash. */
     public Comparator<String> fitFirst(long workHash) {
-        int place = Math.floorMod(workHash, ALL);
-        return Comparator.comparing(node -> isLive(node) && percentage(node) <= place);
+        return Comparator.comparing(node -> isLive(node) && !isFitFor(node, workHash));
+    }
+
+    public boolean isFitFor(String node, long workHash) {
+        return percentage(node) > Math.floorMod(workHash, ALL);
     }
 
     public boolean isAnotherCommitterFitForAll(String self) {

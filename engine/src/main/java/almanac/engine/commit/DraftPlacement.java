@@ -3,31 +3,58 @@ package almanac.engine.commit;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.node.Node;
+import almanac.engine.tenant.Crowding;
 import almanac.format.snapshot.Base;
-import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A table's settings and holders, as a part of a draft's swap. */
 record DraftPlacement(Node node, Draft draft) {
     /** Gives the table holders if it has none, so that an upload can be staged on them. */
     void giveHolders() {
-        Versioned<Placement> placement = record();
-        if (placement.value() == null) {
-            draft.transaction()
-                    .replace(
-                            placement,
-                            Placement.of(node.settings().defaultCopies())
-                                    .on(node.members(), node.catalog(), draft.name()));
-        } else {
-            draft.transaction().require(placement.unchanged());
-        }
+        change(UnaryOperator.identity());
+    }
+
+    /** The same, in the swap that brings in a file with so many shards. */
+    void showFile(int shards) {
+        change(placement -> showing(placement, shards));
     }
 
     /** Gives a dropped table the settings back that it had. */
-    void bringBack(Base.Dropped dropped) {
-        Versioned<Placement> placement = record();
+    void bringBack(Base.Dropped dropped, int shards) {
         Placement had = Placement.FAMILY.decoder().apply(dropped.settings());
-        List<String> holders = node.placement(draft.name()).holders();
-        draft.transaction().replace(placement, had.heldBy(holders).on(node.members(), node.catalog(), draft.name()));
+        Versioned<Placement> record = record();
+        Placement held = had.heldAs(node.placement(draft.name()).allShardings());
+        draft.transaction().replace(record, showing(placed(held), shards));
+    }
+
+    /** For settings that may ask for more copies. The balancer adds the rest, on nodes that have room. */
+    Placement withMoreHolders(Placement next) {
+        return !next.shardings().isEmpty()
+                ? next
+                : next.heldBy(placed(next).holders().stream()
+                        .filter(holder -> next.holders().contains(holder) || !Crowding.isFull(node, holder))
+                        .toList());
+    }
+
+    private void change(UnaryOperator<Placement> change) {
+        Versioned<Placement> record = record();
+        Placement next = change.apply(
+                record.value() != null
+                        ? record.get()
+                        : placed(Placement.of(node.settings().defaultCopies())));
+        if (next.equals(record.value())) {
+            draft.transaction().require(record.unchanged());
+        } else {
+            draft.transaction().replace(record, next);
+        }
+    }
+
+    private Placement placed(Placement placement) {
+        return placement.on(node.members(), node.catalog(), draft.name());
+    }
+
+    private Placement showing(Placement placement, int shards) {
+        return placement.showing(shards, node.members(), node.catalog(), draft.name());
     }
 
     /** Makes the swap depend on them, since the mirror may be behind. */

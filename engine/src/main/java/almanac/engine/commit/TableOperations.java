@@ -14,7 +14,6 @@ import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.storage.Damage;
-import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Schema;
@@ -115,16 +114,11 @@ final class TableOperations {
             throw ErrorCode.SETTINGS_CHANGED.because(
                     "The table's settings have changed since they were read. Get them again, with their settings_tag.");
         }
-        Placement next = new Placement(
+        Placement next = was.withSettings(
                 Objects.requireNonNullElse(configure.copies(), was.copies()),
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
-                configure.policy().or(was.policy()),
-                was.holders());
-        // The balancer adds the rest, on nodes that have room.
-        List<String> holders = next.on(node.members(), node.catalog(), draft.name()).holders().stream()
-                .filter(holder -> was.holders().contains(holder) || !Crowding.isFull(node, holder))
-                .toList();
-        draft.transaction().replace(record, next.heldBy(holders));
+                configure.policy().or(was.policy()));
+        draft.transaction().replace(record, placement.withMoreHolders(next));
         return new Outcome.Committed(table.version());
     }
 

@@ -315,9 +315,9 @@ final class UploadOperations {
                                         : content.uploadedAt(node.scheduler().wallMillis())),
                 rebased.editsOver(table, replacement));
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
-            placement.bringBack(dropped);
+            placement.bringBack(dropped, content.file().shards());
         } else {
-            placement.giveHolders();
+            placement.showFile(content.file().shards());
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), work, null);
         return result.end(Upload.State.COMMITTED, rebased, digest);

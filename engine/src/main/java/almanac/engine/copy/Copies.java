@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+
+    private static final int MOST_STUCK = 1000;
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
     public record Lagging(String table, long version, long latest, String step) {}
@@ -52,6 +55,7 @@ public final class Copies {
     private final HeldCopies copies = new HeldCopies();
     private final Freshness freshness;
     private final Follower follower;
+    private final Reshares reshares;
     private final AwaitedVersions awaited;
     private final Readiness readiness;
     private final StagedFiles staged;
@@ -70,6 +74,7 @@ public final class Copies {
         Loads loads = new Loads(
                 files, freshness, awaited, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
         this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads);
+        this.reshares = new Reshares(catalog, copies, files, follower);
         this.readiness = new Readiness(disk);
         this.staged = new StagedFiles(catalog, files);
     }
@@ -79,6 +84,9 @@ public final class Copies {
         calls.answer(Census.Ask.class, new Census(scheduler, settings.sizes().sliceBytes(), this)::answer);
         calls.answer(FileReads.Find.class, new FileReads(self, scheduler, this)::answer);
         calls.answer(Traffic.Ask.class, new Traffic(scheduler, copies.all())::answer);
+        calls.answer(Holdings.Ask.class, new Holdings(this)::answer);
+        calls.answer(Capacity.Ask.class, _ -> capacity());
+        reshares.start();
         follower.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
@@ -96,8 +104,11 @@ public final class Copies {
 
     /** Tables that it holds, and can't yet answer for, or only with a stale copy. */
     public List<String> loading(int limit) {
-        return follower.behind().stream()
-                .filter(copy -> (copy.view() == null || isStale(copy)) && copy.wanted != null)
+        return Stream.concat(
+                        follower.behind().stream()
+                                .filter(copy -> (copy.view() == null || isStale(copy)) && copy.wanted != null),
+                        reshares.lackingShards())
+                .distinct()
                 .limit(limit)
                 .map(copy -> copy.name.toString())
                 .toList();
@@ -214,6 +225,20 @@ public final class Copies {
                 follower.reload(copy);
             }
         }
+    }
+
+    private Capacity capacity() {
+        Stream<TableName> unloaded = follower.behind().stream()
+                .filter(copy -> copy.outgrewDisk() || (copy.setback != null && !disk.isSound()))
+                .map(copy -> copy.name);
+        return new Capacity(
+                disk.isSound() ? disk.usableBytes() : 0,
+                disk.memory().holdableBytes(),
+                Stream.of(Residence.Place.values()).mapToLong(this::bytesIn).sum(),
+                Stream.concat(reshares.tooLarge().stream(), unloaded)
+                        .limit(MOST_STUCK)
+                        .map(TableName::toString)
+                        .toList());
     }
 
     private void tidy() {

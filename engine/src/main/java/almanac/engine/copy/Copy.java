@@ -43,6 +43,9 @@ public final class Copy {
     @Nullable
     Setback setback;
 
+    /** Whether other shards of its file are open, which its next load takes on even if the pointer hasn't moved. */
+    boolean hasNewShare;
+
     /** When it last fell behind its pointer. */
     public long behindSinceMillis;
 

@@ -19,7 +19,8 @@ public record CopyFiles(
         OpenFiles keyed,
         OpenRowSets sets,
         LateRoutes routes,
-        CopyRanges ranges) {
+        CopyRanges ranges,
+        OwnShare share) {
     /** Readers of the last changes before a replace still look rows up in the file before it. */
     private static final long OLD_ROWS_MILLIS = 3000;
 

@@ -87,6 +87,11 @@ final class Follower {
         follow(copy.name, true);
     }
 
+    /** Has the copy take on its new share of shards. */
+    void revisit(Copy copy) {
+        follow(copy.name, true);
+    }
+
     private void passBarrier() {
         freshness.passBarrier();
         if (phase == Phase.BEFORE_BARRIER) {
@@ -166,6 +171,7 @@ final class Follower {
     private void carryOn(Copy copy) {
         if (copy.state() instanceof CopyState.Loaded loaded
                 && copy.wanted != null
+                && !copy.hasNewShare
                 && copy.wanted.generation() == loaded.generation()) {
             // Nothing is left that waits.
             catchUp(copy);

@@ -42,7 +42,7 @@ final class Loads {
             if (copy.state() instanceof CopyState.Withdrawn) {
                 files.unload(copy);
             }
-            if (target.generation() == copy.generation()) {
+            if (target.generation() == copy.generation() && !copy.hasNewShare) {
                 copy.currentAsOfMillis = Copy.CURRENT;
                 copy.step = null;
                 return;

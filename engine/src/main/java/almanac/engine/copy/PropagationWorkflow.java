@@ -55,6 +55,7 @@ final class PropagationWorkflow {
     private final Pointer target;
     private final long generation;
     private final long asOfMillis;
+    private final boolean takesShare;
     private final CopyState.@Nullable Loaded held;
     private final Map<FileRef, KeyedFile> heldFiles;
     private final Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
@@ -77,6 +78,8 @@ final class PropagationWorkflow {
         this.generation = target.generation();
         this.asOfMillis = asOfMillis;
         copy.step = Step.PLAN;
+        takesShare = copy.hasNewShare;
+        copy.hasNewShare = false;
         held = copy.held();
         heldFiles = held == null ? Map.of() : held.files();
     }
@@ -88,20 +91,28 @@ final class PropagationWorkflow {
         List<Layer> layers = table.layers();
         RowSet set = table.base().file().rowSet();
         IndexedRows heldRows = held == null ? null : held.view().rows();
-        boolean bringsRows =
-                !set.isEmpty() && (heldRows == null || !heldRows.set().equals(set));
+        boolean isSameSet = heldRows != null && heldRows.set().equals(set);
+        StripeSet stripes = set.isEmpty() || (isSameSet && !takesShare)
+                ? StripeSet.NONE
+                : from.share().of(copy.name, set);
+        // Edits never wait for other shards of the same file: see Reshares.
+        boolean bringsRows = !set.isEmpty()
+                && (!isSameSet
+                        || (takesShare
+                                && !requireNonNull(heldRows).stripes().equals(stripes)
+                                && sets.isOpen(set, stripes)));
         if (copy.outgrewDisk()) {
             List<FileRef> lacking = layers.stream()
                     .flatMap(layer -> layer.files().files().stream())
                     .filter(file -> !heldFiles.containsKey(file))
                     .toList();
             scheduler.await(openFiles.requireRoomFor(
-                    lacking, bringsRows && !sets.isOpen(set, StripeSet.ALL) ? set : RowSet.EMPTY));
+                    lacking, bringsRows && !sets.isOpen(set, stripes) ? stripes.partOf(set.copyBytes()) : 0));
         }
         CompletableFuture<IndexedRows> opening = bringsRows
                 ? sets.acquire(
                         set,
-                        StripeSet.ALL,
+                        stripes,
                         table.hash(),
                         OpenRowSets.Partners.NONE,
                         () -> from.routes().plan(copy.name, set.files()))
@@ -122,7 +133,7 @@ final class PropagationWorkflow {
                 scheduler.sleep(full ? 0 : Loads.RETRY_MILLIS * 50);
                 fetches.keySet().forEach(openFiles::release);
                 if (bringsRows) {
-                    sets.release(set, StripeSet.ALL);
+                    sets.release(set, stripes);
                 }
             });
             throw e;
@@ -131,6 +142,9 @@ final class PropagationWorkflow {
         TableView view = from.ranges().complete(apply(table, base, layers, files, rows), copy.view());
         if (bringsRows || rows == null) {
             copy.moveTo(rows == null ? null : sets.residenceOf(rows));
+        }
+        if (heldRows != null && !isSameSet) {
+            from.share().keepForLaggards(copy.name, heldRows, generation);
         }
         publish(base, view, files);
     }

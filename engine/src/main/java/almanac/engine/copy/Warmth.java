@@ -2,8 +2,7 @@ package almanac.engine.copy;
 
 import almanac.engine.port.DiskWaits;
 import almanac.format.cells.Keys;
-import almanac.format.cells.Rows;
-import almanac.format.view.TableView;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,8 @@ public final class Warmth {
         return disk.nanos() < coldUntilNanos;
     }
 
-    /** As {@link TableView#find}, and also null if the copy is cold. */
-    public @Nullable Rows findIfWarm(DiskWaits disk, TableView view, Keys keys, int mostBytes) {
+    /** What a read of the copy gives for the keys, or null if the copy is cold. */
+    public <T> @Nullable T findIfWarm(DiskWaits disk, Keys keys, Function<Keys, @Nullable T> read) {
         long now = disk.nanos();
         if (now < coldUntilNanos) {
             return null;
@@ -46,7 +45,7 @@ public final class Warmth {
         if (now - readAtNanos > IDLE_NANOS / 2) {
             if (now - readAtNanos > IDLE_NANOS && keys.count() > FEW_KEYS) {
                 // One key's wait is a small price for knowing, where a thousand keys' is not.
-                view.find(keys.first(1), mostBytes);
+                var _ = read.apply(keys.first(1));
                 if (waitedNanos(disk, now, 1) > 0) {
                     coldUntilNanos = now + CREDIT_NANOS;
                     return null;
@@ -54,16 +53,16 @@ public final class Warmth {
             }
             readAtNanos = now;
         }
-        return find(disk, now, view, keys, mostBytes);
+        return find(disk, now, keys, read);
     }
 
     /** For a thread that may wait. */
-    public @Nullable Rows find(DiskWaits disk, TableView view, Keys keys, int mostBytes) {
-        return find(disk, disk.nanos(), view, keys, mostBytes);
+    public <T> @Nullable T find(DiskWaits disk, Keys keys, Function<Keys, @Nullable T> read) {
+        return find(disk, disk.nanos(), keys, read);
     }
 
-    private @Nullable Rows find(DiskWaits disk, long startNanos, TableView view, Keys keys, int mostBytes) {
-        Rows rows = view.find(keys, mostBytes);
+    private <T> @Nullable T find(DiskWaits disk, long startNanos, Keys keys, Function<Keys, @Nullable T> read) {
+        T rows = read.apply(keys);
         long waited = waitedNanos(disk, startNanos, keys.count());
         if (waited > 0) {
             long now = startNanos + waited;

@@ -14,13 +14,16 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.storage.OpenRowSets;
 import almanac.engine.tenant.Rates;
 import almanac.format.cells.Keys;
 import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public final class Lookups {
     public static final long MAX_WAIT_MILLIS = 2000;
     /** More keys than this make a lookup heavy whatever their rows, since each may have to be read from the disk. */
     public static final int LIGHT_KEYS = 1024;
+
+    /** Each holder of a sharded table asks all that have the keys, so more of them would only repeat each other. */
+    private static final int MOST_ASKED = 3;
 
     /** About what a task holds while it waits. */
     private static final int TASK_BYTES = 4 << 10;
@@ -42,9 +48,10 @@ public final class Lookups {
     private final Losses losses;
     private final AbsentTables absent;
     private final @Nullable OwnCopies own;
+    private final @Nullable OwnShards ownShards;
 
     /** {@code copies} is null on a node that doesn't serve. */
-    public Lookups(Node node, @Nullable Copies copies, Rates rates, Budget budget) {
+    public Lookups(Node node, @Nullable Copies copies, OpenRowSets sets, Rates rates, Budget budget) {
         this.node = node;
         this.copies = copies;
         this.rates = rates;
@@ -55,12 +62,14 @@ public final class Lookups {
                 node.directory(),
                 node.settings().cacheBytes() / 64);
         this.own = copies == null ? null : new OwnCopies(node, copies, budget);
+        this.ownShards = copies == null || own == null ? null : new OwnShards(node, copies, own, sets, budget);
     }
 
     public void start() {
         absent.start();
         if (own != null) {
             own.start();
+            requireNonNull(ownShards).start();
         }
     }
 
@@ -79,18 +88,26 @@ public final class Lookups {
         }
         boolean stale = requireNonNull(copies).isStale(copy);
         TableView view = copy.view();
-        if (view == null || view.version() < minVersion || view.version() < copy.relayedVersion) {
+        if (view == null || !view.isWhole() || !admits(copy, view, keys, minVersion)) {
             return null;
         }
-        losses.refuse(table, minVersion);
-        int left = copy.prepaidKeys - keys.count();
-        copy.prepaidKeys = left >= 0 ? left : rates.prepayKeys(table.tenant(), -left);
         Answer answer = requireNonNull(own).light(copy, view, stale, keys, Limits.LIGHT_BYTES);
         if (answer == null) {
             // The slow path counts these keys against the rate again.
             copy.prepaidKeys += keys.count();
         }
         return answer;
+    }
+
+    /** Whether the view is late enough to answer. If so, the keys count against the tenant's rate. */
+    private boolean admits(Copy copy, TableView view, Keys keys, long minVersion) {
+        if (view.version() < minVersion || view.version() < copy.relayedVersion) {
+            return false;
+        }
+        losses.refuse(copy.name, minVersion);
+        int left = copy.prepaidKeys - keys.count();
+        copy.prepaidKeys = left >= 0 ? left : rates.prepayKeys(copy.name.tenant(), -left);
+        return true;
     }
 
     /** After {@link #tryHere} has failed: the error for a missing table, if the node can say so at once. Any thread. */
@@ -115,6 +132,7 @@ public final class Lookups {
         Copy copy = copies == null ? null : copies.get(table);
         TableView view = copy == null ? null : copy.view();
         return view != null
+                && view.isWhole()
                 && view.version() >= minVersion
                 && !requireNonNull(own).isCold(requireNonNull(copy));
     }
@@ -124,24 +142,63 @@ public final class Lookups {
         charge.add(TASK_BYTES + keys.bytes().length + (long) Integer.BYTES * keys.count());
     }
 
-    /** Runs {@link #lookup} as a task, which starts a little later if this node's copy should have the version by then. Any thread. */
+    /**
+     * Runs {@link #lookup} as a task, which starts a little later if this node's copy should have the version by then. A light
+     * lookup that lacks only other nodes' shards needs no task. Any thread.
+     */
     public CompletableFuture<Answer> submit(Lookup lookup, Supplier<Allowance> allowance) {
         long arrivalMillis = node.nowMillis();
-        Supplier<Answer> task = () -> lookup(lookup, allowance.get(), arrivalMillis);
         CompletableFuture<Boolean> early = copies == null || lookup.waitMillis() < AwaitedVersions.MILLIS
                 ? null
                 : copies.whileShortOf(lookup.table(), lookup.minVersion());
         return early == null
-                ? node.scheduler().spawn(task)
-                : early.thenCompose(_ -> node.scheduler().spawn(task));
+                ? begin(lookup, allowance, arrivalMillis)
+                : early.thenCompose(_ -> begin(lookup, allowance, arrivalMillis));
+    }
+
+    private CompletableFuture<Answer> begin(Lookup lookup, Supplier<Allowance> allowance, long arrivalMillis) {
+        Copy copy = copies == null ? null : copies.get(lookup.table());
+        boolean stale = copy != null && requireNonNull(copies).isStale(copy);
+        TableView view = copy == null ? null : copy.view();
+        try {
+            if (copy != null
+                    && view != null
+                    && !view.isWhole()
+                    && admits(copy, view, lookup.keys(), lookup.minVersion())) {
+                return gather(lookup, allowance.get(), arrivalMillis, copy, view, stale);
+            }
+        } catch (AlmanacException refused) {
+            return CompletableFuture.failedFuture(refused);
+        }
+        return node.scheduler().spawn(() -> lookup(lookup, allowance.get(), arrivalMillis, true));
+    }
+
+    private CompletableFuture<Answer> gather(
+            Lookup lookup, Allowance allowance, long arrivalMillis, Copy copy, TableView view, boolean stale) {
+        Function<Boolean, CompletableFuture<Answer>> inTask = ownFirst -> {
+            // The task counts these keys against the rate again.
+            copy.prepaidKeys += lookup.keys().count();
+            return node.scheduler().spawn(() -> lookup(lookup, allowance, arrivalMillis, ownFirst));
+        };
+        CompletableFuture<Optional<Answer>> gathered =
+                requireNonNull(own).gathered(copy, view, stale, lookup.keys(), allowance.charge);
+        if (gathered == null) {
+            return inTask.apply(true);
+        }
+        return gathered.handle((answer, failure) -> failure == null && answer.isPresent()
+                        ? CompletableFuture.completedFuture(
+                                allowance.keep(lookup.table(), answer.get(), allowance.charge::add))
+                        : inTask.apply(failure == null))
+                .thenCompose(answer -> answer);
     }
 
     /** Waits and forwards as needed. Its rate is counted here, on the node that the client asked. Tasks only. */
     public Answer lookup(Lookup lookup, Allowance allowance) {
-        return lookup(lookup, allowance, node.nowMillis());
+        return lookup(lookup, allowance, node.nowMillis(), true);
     }
 
-    private Answer lookup(Lookup lookup, Allowance allowance, long arrivalMillis) {
+    /** @param ownFirst false if this node's copy has just failed to reach a shard, which another may reach or no longer need */
+    private Answer lookup(Lookup lookup, Allowance allowance, long arrivalMillis, boolean ownFirst) {
         Deadline deadline = Deadline.of(arrivalMillis, lookup.waitMillis());
         countKeys(lookup);
         if (!node.catalog().hasSynced()) {
@@ -153,7 +210,7 @@ public final class Lookups {
         if (floor > lookup.minVersion()) {
             try {
                 Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, 0);
-                return fromAnyCopy(atFloor, allowance, deadline.halfWithoutWait(node.nowMillis()));
+                return fromAnyCopy(atFloor, allowance, deadline.halfWithoutWait(node.nowMillis()), ownFirst);
             } catch (AlmanacException e) {
                 // With the copy that gave that version out of reach, an older answer is better than none.
                 if (e.code() != ErrorCode.VERSION_NOT_REACHED && e.code() != ErrorCode.UNAVAILABLE) {
@@ -161,7 +218,7 @@ public final class Lookups {
                 }
             }
         }
-        return fromAnyCopy(lookup, allowance, deadline);
+        return fromAnyCopy(lookup, allowance, deadline, ownFirst);
     }
 
     private void countKeys(Lookup lookup) {
@@ -173,8 +230,11 @@ public final class Lookups {
         }
     }
 
-    private Answer fromAnyCopy(Lookup lookup, Allowance allowance, Deadline deadline) {
+    private Answer fromAnyCopy(Lookup lookup, Allowance allowance, Deadline deadline, boolean ownFirst) {
         List<String> holders = holdersInOrder(lookup.table(), deadline);
+        if (!ownFirst && holders.remove(node.id())) {
+            holders.addLast(node.id());
+        }
         if (own != null && !holders.isEmpty() && holders.getFirst().equals(node.id())) {
             long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
             long headStartMillis = deadline.arrivalMillis() + OtherCopies.HEAD_START_MILLIS - node.nowMillis();
@@ -211,10 +271,13 @@ public final class Lookups {
     private List<String> holdersInOrder(TableName table, Deadline deadline) {
         List<String> holders = new ArrayList<>(
                 node.directory().find(table, deadline.endMillis()).holders());
-        boolean holds = holders.remove(node.id());
+        boolean holds = holders.remove(node.id()) || (copies != null && copies.get(table) != null);
         Collections.rotate(holders, node.id().hashCode());
         holders.sort(node.members().fitFirst(table.hashCode()));
         holders = node.members().liveFirst(holders);
+        if (holders.size() > MOST_ASKED && node.holders().isSharded(table)) {
+            holders.subList(MOST_ASKED, holders.size()).clear();
+        }
         if (holds && copies != null) {
             Copy copy = copies.get(table);
             Pointer pointer = node.pointer(table).value();

@@ -17,8 +17,11 @@ import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
+import almanac.format.view.PartialLookup;
 import almanac.format.view.TableView;
-import java.util.function.BiFunction;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class OwnCopies {
     private final Copies copies;
     private final Budget budget;
     private final Parcels parcels;
+    private final OtherShards shards;
     private final DiskWaits disk;
 
     OwnCopies(Node node, Copies copies, Budget budget) {
@@ -38,6 +42,7 @@ final class OwnCopies {
         this.copies = copies;
         this.budget = budget;
         this.disk = copies.diskWaits();
+        this.shards = new OtherShards(node);
         this.parcels = new Parcels(node.scheduler());
     }
 
@@ -49,19 +54,30 @@ final class OwnCopies {
         node.calls().answer(Parcels.Fetch.class, parcels::answer);
     }
 
-    /**
-     * Null if the lookup isn't light, has more than {@code mostBytes} of rows, met a file that can't be read, or might wait
-     * for the disk.
-     */
+    /** Of a whole view. Null if the rows hold more than {@code mostBytes}, or aren't {@linkplain #ifAtHand at hand}. */
     @Nullable
     Answer light(Copy copy, TableView view, boolean stale, Keys keys, int mostBytes) {
+        Rows rows = ifAtHand(copy, view, keys, some -> view.find(some, mostBytes));
+        return rows == null ? null : answer(copy, view, stale, rows);
+    }
+
+    /** The same for a view that lacks shards, but the answer is empty if the rows hold too many bytes. Any thread. */
+    @Nullable
+    CompletableFuture<Optional<Answer>> gathered(Copy copy, TableView view, boolean stale, Keys keys, Charge charge) {
+        PartialLookup partial = ifAtHand(copy, view, keys, some -> view.begin(some, Limits.LIGHT_BYTES));
+        return partial == null
+                ? null
+                : shards.finish(copy.name, view.hash().seed(), partial, Limits.LIGHT_BYTES, charge)
+                        .thenApply(found -> found.map(rows -> answer(copy, view, stale, rows)));
+    }
+
+    /** Reads a view on this thread. Null if the keys are many, a file can't be read, or the read might wait for the disk. */
+    <T> @Nullable T ifAtHand(Copy copy, TableView view, Keys keys, Function<Keys, @Nullable T> read) {
         if (keys.count() > Lookups.LIGHT_KEYS || copy.isOnDisk()) {
             return null;
         }
         try {
-            Rows rows =
-                    view.isMapped() ? copy.warmth.findIfWarm(disk, view, keys, mostBytes) : view.find(keys, mostBytes);
-            return rows == null ? null : answer(copy, view, stale, rows);
+            return view.isMapped() ? copy.warmth.findIfWarm(disk, keys, read) : read.apply(keys);
         } catch (CorruptFileException | InternalError damage) {
             // The error is how Java reports a mapped page that can't be read.
             copies.reportDamage(copy, view);
@@ -72,13 +88,24 @@ final class OwnCopies {
         }
     }
 
+    /** Reads on a thread that may wait for the disk, in the tenant's turn. */
+    <T> @Nullable T elsewhere(TableName table, @Nullable Copy copy, Keys keys, Function<Keys, @Nullable T> read) {
+        return budget.inDiskTurn(table.tenant(), () -> fromDisk(copy, keys, read));
+    }
+
+    private <T> @Nullable T fromDisk(@Nullable Copy copy, Keys keys, Function<Keys, @Nullable T> read) {
+        return node.await(disk.readElsewhere(
+                () -> copy == null || copy.isOnDisk() ? read.apply(keys) : copy.warmth.find(disk, keys, read)));
+    }
+
     boolean isCold(Copy copy) {
         return copy.isOnDisk() || copy.warmth.isCold(disk);
     }
 
     /** Waits for the version as needed. */
     Answer lookup(Lookups.Lookup lookup, long waitMillis, Allowance allowance) {
-        Answer light = awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, Limits.LIGHT_BYTES);
+        Answer light = awaitLight(
+                lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, Limits.LIGHT_BYTES, allowance.charge);
         if (light != null) {
             return allowance.keep(lookup.table(), light, allowance.charge::add);
         }
@@ -99,8 +126,8 @@ final class OwnCopies {
             awaitTenant(lookup);
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
-                Answer light =
-                        awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes());
+                Answer light = awaitLight(
+                        lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes(), charge);
                 refuseFormerTenant(lookup);
                 // The columns' names travel with the rows, and need room too.
                 return new Relayed.Reply(
@@ -144,48 +171,89 @@ final class OwnCopies {
         }
     }
 
-    private @Nullable Answer awaitLight(TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes) {
+    private @Nullable Answer awaitLight(
+            TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes, Charge charge) {
         Copy copy = copies.await(table, minVersion, waitMillis);
         if (copy == null) {
             throw noCopy(table);
         }
-        Answer light = light(copy, viewAt(copy, minVersion), copies.isStale(copy), keys, mostBytes);
-        if (light != null || keys.count() > Lookups.LIGHT_KEYS || !isCold(copy)) {
-            return light;
+        if (keys.count() > Lookups.LIGHT_KEYS) {
+            var _ = viewAt(copy, minVersion);
+            return null;
+        }
+        Begun begun = begin(copy, minVersion, keys, mostBytes);
+        Rows rows = begun == null ? null : finish(table, begun.view(), begun.found(), mostBytes, charge);
+        return rows == null ? null : answer(copy, requireNonNull(begun).view(), begun.stale(), rows);
+    }
+
+    /** What this node's own files have said. */
+    private record Begun(TableView view, boolean stale, Found found) {}
+
+    /** The disk's turn ends before other nodes are waited for, since they may be waiting for that of this node. */
+    private @Nullable Begun begin(Copy copy, long minVersion, Keys keys, int mostBytes) {
+        boolean stale = copies.isStale(copy);
+        TableView view = viewAt(copy, minVersion);
+        Found found = ifAtHand(copy, view, keys, some -> Found.in(view, some, mostBytes));
+        if (found != null || !isCold(copy)) {
+            return found == null ? null : new Begun(view, stale, found);
         }
         return budget.inDiskTurn(
-                table.tenant(),
+                copy.name.tenant(),
                 () -> read(
-                        table,
+                        copy.name,
                         minVersion,
-                        (held, view) -> node.await(disk.readElsewhere(() -> held.isOnDisk()
-                                ? view.find(keys, mostBytes)
-                                : held.warmth.find(disk, view, keys, mostBytes)))));
+                        (held, later, isStale) -> new Begun(
+                                later,
+                                isStale,
+                                requireNonNull(fromDisk(held, keys, some -> Found.in(later, some, mostBytes))))));
+    }
+
+    private @Nullable Rows finish(TableName table, TableView view, Found found, int mostBytes, Charge charge) {
+        PartialLookup partial = found.partial();
+        return partial == null
+                ? found.rows()
+                : node.await(shards.finish(table, view.hash().seed(), partial, mostBytes, charge))
+                        .orElse(null);
     }
 
     /** {@code admit} is given the size of the rows, charges for them, and says whether to copy them. */
     private @Nullable Answer heavy(TableName table, Keys keys, long minVersion, Charge charge, LongPredicate admit) {
         return budget.inTurn(
                 charge.tenant(),
-                () -> read(table, minVersion, (_, view) -> {
+                () -> read(table, minVersion, (copy, view, stale) -> {
                     SlicedLookup sliced = new SlicedLookup(
-                            node.scheduler(), view, keys, node.sizes().sliceBytes());
-                    return admit.test(sliced.measure()) ? sliced.copy() : null;
+                            node.scheduler(),
+                            (some, most) ->
+                                    finish(table, view, node.compute(() -> Found.in(view, some, most)), most, charge),
+                            keys,
+                            node.sizes().sliceBytes());
+                    return admit.test(sliced.measure()) ? answer(copy, view, stale, sliced.copy()) : null;
                 }));
     }
 
+    /** The rows that a whole view has for some keys, unless they hold too many bytes, or else what another has of them. */
+    private record Found(@Nullable Rows rows, @Nullable PartialLookup partial) {
+        static Found in(TableView view, Keys keys, int mostBytes) {
+            return view.isWhole()
+                    ? new Found(view.find(keys, mostBytes), null)
+                    : new Found(null, view.begin(keys, mostBytes));
+        }
+    }
+
+    private interface Reading<T> {
+        @Nullable
+        T of(Copy copy, TableView view, boolean stale);
+    }
+
     /** For a read that waits for other threads. */
-    private @Nullable Answer read(TableName table, long minVersion, BiFunction<Copy, TableView, @Nullable Rows> read) {
+    private <T> @Nullable T read(TableName table, long minVersion, Reading<T> reading) {
         Copy copy = copies.get(table);
         if (copy == null) {
             throw noCopy(table);
         }
         TableView view = viewAt(copy, minVersion);
         boolean stale = copies.isStale(copy);
-        return copies.keepingFiles(copy, view, () -> {
-            Rows rows = read.apply(copy, view);
-            return rows == null ? null : answer(copy, view, stale, rows);
-        });
+        return copies.keepingFiles(copy, view, () -> reading.of(copy, view, stale));
     }
 
     private Answer answer(Copy copy, TableView view, boolean stale, Rows rows) {

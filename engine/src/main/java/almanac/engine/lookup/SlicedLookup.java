@@ -6,10 +6,10 @@ import almanac.engine.port.Scheduler;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
-import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A heavy lookup, made on other threads a slice of keys at a time. It goes over them twice: first to learn the size of
@@ -18,15 +18,22 @@ import java.util.List;
 final class SlicedLookup {
     static final int MAX_BYTES = 64 << 20;
 
+    /** Reads one version, and waits for the threads or the nodes that do. */
+    interface Finder {
+        /** Null if the rows hold more than {@code mostBytes}. */
+        @Nullable
+        Rows find(Keys keys, int mostBytes);
+    }
+
     private record Slice(int from, int to, int bytes) {}
 
     private final Scheduler scheduler;
-    private final TableView view;
+    private final Finder view;
     private final Keys keys;
     private final int sliceBytes;
     private final List<Slice> slices = new ArrayList<>();
 
-    SlicedLookup(Scheduler scheduler, TableView view, Keys keys, int sliceBytes) {
+    SlicedLookup(Scheduler scheduler, Finder view, Keys keys, int sliceBytes) {
         this.scheduler = scheduler;
         this.view = view;
         this.keys = keys;
@@ -40,9 +47,7 @@ final class SlicedLookup {
         for (int from = 0;
                 from < keys.count() && bytes <= MAX_BYTES;
                 from = slices.getLast().to()) {
-            int first = from;
-            int most = Math.min(count, keys.count() - from);
-            Slice slice = scheduler.await(scheduler.compute(() -> longestSlice(first, most)));
+            Slice slice = longestSlice(from, Math.min(count, keys.count() - from));
             slices.add(slice);
             bytes += slice.bytes();
             count = Math.min(Lookups.LIGHT_KEYS, (slice.to() - from) * (slice.bytes() < sliceBytes / 4 ? 2 : 1));
@@ -57,7 +62,8 @@ final class SlicedLookup {
         int position = 0;
         for (Slice slice : slices) {
             int at = position;
-            position += scheduler.await(scheduler.compute(() -> copy(slice, all, at)));
+            Rows rows = requireNonNull(view.find(keys(slice.from(), slice.to()), MAX_BYTES));
+            position += scheduler.computed(() -> copy(slice, rows, all, at));
         }
         return all;
     }
@@ -71,8 +77,7 @@ final class SlicedLookup {
         }
     }
 
-    private int copy(Slice slice, Rows all, int position) {
-        Rows rows = requireNonNull(view.find(keys(slice.from(), slice.to()), MAX_BYTES));
+    private static int copy(Slice slice, Rows rows, Rows all, int position) {
         System.arraycopy(rows.bytes(), 0, all.bytes(), position, slice.bytes());
         for (int index = 0; index < rows.spans().length; index++) {
             all.spans()[slice.from() + index] =

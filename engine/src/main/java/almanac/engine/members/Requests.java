@@ -193,7 +193,8 @@ public final class Requests {
             if (heirsOf(id, Role.SERVE, now).isEmpty()) {
                 Optional<TableName> exposed = node.compute(() -> node.holders()
                         .tablesOf(id)
-                        .filter(table -> node.holders().all(table).size() == 1)
+                        .filter(table ->
+                                node.placement(table).present().shards().contains(List.of(id)))
                         .findFirst());
                 if (exposed.isPresent()) {
                     throw ErrorCode.CONFLICT.because(

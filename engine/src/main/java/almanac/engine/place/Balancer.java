@@ -6,27 +6,34 @@ import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Restarting;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.clean.Cleaner;
-import almanac.engine.copy.Census;
+import almanac.engine.copy.Capacity;
+import almanac.engine.copy.Holdings;
 import almanac.engine.copy.Traffic;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps copies where they should be: off draining and lost nodes, spread over zones, more of them for hot tables, and level in bytes. A
+ * Keeps copies where they should be: off draining and lost nodes and those that can't load them, spread over zones, more of them for hot tables, and level in bytes. A
  * live holder goes only once all that stay have caught up.
  */
 public final class Balancer {
@@ -45,7 +52,7 @@ public final class Balancer {
             List<Server> servers,
             Map<String, Long> traffic) {}
 
-    private record Server(String id, String zone, boolean isLive, boolean isFull) {}
+    private record Server(String id, String zone, boolean isLive, boolean isFull, List<String> stuck) {}
 
     private final Node node;
     private final Cleaner cleaner;
@@ -90,13 +97,21 @@ public final class Balancer {
 
     private void round(List<String> usable) {
         Map<String, Long> traffic = traffic(usable);
+        Map<String, Capacity> capacities =
+                Capacity.of(usable.stream().filter(node.members()::isLive).toList(), node.scheduler(), node.calls());
         Grounds grounds = new Grounds(
                 node.catalog().placements().changes(),
                 node.catalog().read(Restarting.FAMILY, "").unchanged(),
                 usable,
                 node.members().with(Role.SERVE).stream()
                         .map(id -> new Server(
-                                id, node.members().zoneOf(id), node.members().isLive(id), Crowding.isFull(node, id)))
+                                id,
+                                node.members().zoneOf(id),
+                                node.members().isLive(id),
+                                Crowding.isFull(node, id),
+                                capacities.containsKey(id)
+                                        ? requireNonNull(capacities.get(id)).stuck()
+                                        : List.of()))
                         .toList(),
                 traffic);
         if (grounds.equals(settledOn) && skippedRounds++ < MOST_SKIPPED_ROUNDS) {
@@ -105,51 +120,73 @@ public final class Balancer {
         skippedRounds = 0;
         ToLongFunction<String> bytes = cleaner.tableBytes();
         Map<String, Versioned<Placement>> records = new HashMap<>();
+        Set<String> due = new LinkedHashSet<>();
         Map<String, List<String>> plan = node.compute(() -> {
-            List<Moves.Held> tables = new ArrayList<>();
+            List<Moves.Held> pieces = new ArrayList<>();
             for (Versioned<Placement> record : node.catalog().list(Placement.FAMILY, "")) {
                 String table = record.name();
                 records.put(table, record);
-                tables.add(new Moves.Held(
-                        table,
-                        record.get()
-                                .withAtLeast(Restarting.leastCopies(
-                                        node.catalog(), record.get().holders())),
-                        bytes.applyAsLong(table),
-                        traffic.getOrDefault(table, 0L)));
+                if (record.get().shardings().size() > 1) {
+                    due.add(table);
+                }
+                pieces.addAll(new TableMoves(table, record.get())
+                        .pieces(
+                                bytes.applyAsLong(table),
+                                traffic.getOrDefault(table, 0L),
+                                usable,
+                                holders -> Restarting.leastCopies(node.catalog(), holders)));
             }
             return Moves.plan(
-                    tables,
+                    pieces,
                     usable,
                     node.members()::isLive,
                     server -> Crowding.isFull(node, server),
                     node.members()::zoneOf,
+                    capacities,
                     TABLES_PER_ROUND);
         });
-        settledOn = plan.isEmpty() ? grounds : null;
-        List<Map.Entry<String, List<String>>> moves = List.copyOf(plan.entrySet());
+        plan.keySet().forEach(piece -> due.add(TableMoves.tableOf(piece)));
+        settledOn = due.isEmpty() ? grounds : null;
+        List<String> tables = List.copyOf(due);
         Tasks.forEach(
                 node.scheduler(),
-                moves.size(),
+                tables.size(),
                 AT_ONCE,
                 index -> node.scheduler()
                         .troubles()
                         .attempt(
                                 "move a copy",
-                                moves.get(index).getKey(),
-                                () -> move(
-                                        requireNonNull(
-                                                records.get(moves.get(index).getKey())),
-                                        moves.get(index).getValue(),
-                                        grounds)));
+                                tables.get(index),
+                                () -> move(requireNonNull(records.get(tables.get(index))), plan, grounds)));
     }
 
     /** A copy that was spare may be needed once a rolling restart has gone on to the next node. */
-    private void move(Versioned<Placement> record, List<String> holders, Grounds grounds) {
+    private void move(Versioned<Placement> record, Map<String, List<String>> plan, Grounds grounds) {
+        TableName table = TableName.parse(record.name());
         Placement was = record.get();
-        if (!losesACopy(was.holders(), holders) || haveCaughtUp(TableName.parse(record.name()), holders)) {
-            node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, was.heldBy(holders)));
+        Placement next = new TableMoves(record.name(), was).after(plan);
+        Sharding before = was.present();
+        Sharding after = next.present();
+        Progress progress = new Progress(table, before.count());
+        for (int shard = 0; shard < before.count(); shard++) {
+            List<String> staying = after.holdersOf(shard);
+            if (losesACopy(before.holdersOf(shard), staying) && !progress.haveCaughtUp(staying, shard)) {
+                after = after.with(shard, before.holdersOf(shard));
+            }
         }
+        next = next.with(after);
+        if (next.shardings().size() > 1 && !mayGetAFile(table) && progress.isLoaded(after)) {
+            next = next.heldAs(List.of(after));
+        }
+        if (!next.equals(was)) {
+            node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, next));
+        }
+    }
+
+    /** Holders may have been chosen for it. */
+    private boolean mayGetAFile(TableName table) {
+        return Upload.of(node.catalog(), table)
+                .anyMatch(upload -> upload.plan().replacesFile() || upload.plan() instanceof UploadPlan.Restore);
     }
 
     /** A dead node that the operator drains serves nothing, so it needn't wait for a successor that may never load. */
@@ -159,15 +196,38 @@ public final class Balancer {
                 .anyMatch(holder -> node.members().isLive(holder) || !Draining.includes(node.catalog(), holder));
     }
 
-    private boolean haveCaughtUp(TableName table, List<String> holders) {
-        Pointer pointer = node.pointer(table).value();
-        if (pointer == null || !pointer.exists()) {
-            return true;
+    /** How far a table's holders are. Each is asked once. */
+    private final class Progress {
+        private final Map<String, Holdings.Holding> holdings = new HashMap<>();
+        private final Holdings.Ask ask;
+
+        Progress(TableName table, int shards) {
+            Pointer pointer = node.pointer(table).value();
+            ask = new Holdings.Ask(table, shards, pointer == null || !pointer.exists() ? 0 : pointer.version(), 100);
         }
-        Census.Ask ask = new Census.Ask(table, pointer.version(), 100, Census.Depth.VERSION);
-        return holders.stream()
-                .allMatch(holder -> node.members().isLive(holder)
-                        && node.members().call(holder, ask, ASK_MILLIS).version() >= pointer.version());
+
+        boolean haveCaughtUp(List<String> holders, int shard) {
+            return holders.stream().allMatch(holder -> hasCaughtUp(holder, shard));
+        }
+
+        /** Whether some holder of each shard has it. */
+        boolean isLoaded(Sharding sharding) {
+            return IntStream.range(0, sharding.count())
+                    .allMatch(
+                            shard -> sharding.holdersOf(shard).stream().anyMatch(holder -> hasCaughtUp(holder, shard)));
+        }
+
+        private boolean hasCaughtUp(String holder, int shard) {
+            if (ask.version() == 0 || !node.members().isLive(holder)) {
+                return ask.version() == 0;
+            }
+            Holdings.Holding held = holdings.get(holder);
+            if (held == null) {
+                held = node.members().call(holder, ask, ASK_MILLIS);
+                holdings.put(holder, held);
+            }
+            return held.versionOf(List.of(shard)) >= ask.version();
+        }
     }
 
     /** Keys a second for each busy table, over all its copies. A peak fades over minutes, so that bursts move nothing. */

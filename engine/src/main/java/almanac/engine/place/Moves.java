@@ -1,6 +1,7 @@
 package almanac.engine.place;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.copy.Capacity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans changes of placement, as few as will do. A copy is moved in two steps: one plan adds a holder, and a later one
- * finds the table with a holder too many and takes the worst away. Copies are spread over zones before bytes are levelled.
+ * finds the table with a holder too many and takes the worst away. Copies are spread over zones before bytes are levelled,
+ * in proportion to the nodes' memory. Each shard of a table is placed as if it were a table.
  */
 final class Moves {
     /** A table gets another copy for each this many keys a second. It gives one up at half that. */
@@ -44,6 +46,7 @@ final class Moves {
     private final Predicate<String> isLive;
     private final Predicate<String> isFull;
     private final UnaryOperator<String> zoneOf;
+    private final Rooms rooms;
 
     /** Of the nodes that can take a copy now. */
     private final long zones;
@@ -57,7 +60,9 @@ final class Moves {
             List<String> usable,
             Predicate<String> isLive,
             Predicate<String> isFull,
-            UnaryOperator<String> zoneOf) {
+            UnaryOperator<String> zoneOf,
+            Rooms rooms) {
+        this.rooms = rooms;
         this.isFull = isFull;
         this.zoneOf = zoneOf;
         this.zones = usable.stream().filter(isLive).map(zoneOf).distinct().count();
@@ -70,7 +75,7 @@ final class Moves {
     /**
      * New holders for up to {@code limit} large tables, and as many small ones. Each plan for a table only adds holders,
      * or only removes them. The two kinds are levelled apart: otherwise one large copy would drive thousands of small
-     * ones off its node, and their traffic would gather on a few others. A full node gets no copy, even if a table then lacks one.
+     * ones off its node, and their traffic would gather on a few others. A node whose heap or disk is full gets no copy, even if a table then lacks one.
      */
     static Map<String, List<String>> plan(
             List<Held> tables,
@@ -78,12 +83,14 @@ final class Moves {
             Predicate<String> isLive,
             Predicate<String> isFull,
             UnaryOperator<String> zoneOf,
+            Map<String, Capacity> capacities,
             int limit) {
+        Rooms rooms = new Rooms(capacities);
         Map<String, List<String>> planned = new LinkedHashMap<>();
         for (boolean large : List.of(true, false)) {
             List<Held> kind =
                     tables.stream().filter(table -> table.isLarge() == large).toList();
-            planned.putAll(new Moves(kind, usable, isLive, isFull, zoneOf).plan(limit));
+            planned.putAll(new Moves(kind, usable, isLive, isFull, zoneOf, rooms).plan(limit));
         }
         return planned;
     }
@@ -116,7 +123,8 @@ final class Moves {
         }
         List<String> holders = new ArrayList<>(table.placement().holders());
         for (; missing > 0; missing--) {
-            lightest(holders, holders).ifPresent(node -> {
+            lightest(table, holders, usableAmong(table, holders)).ifPresent(node -> {
+                rooms.take(node, table.bytes());
                 holders.add(node);
                 shift(node, table.weight());
                 planned.put(table.table(), holders);
@@ -140,7 +148,7 @@ final class Moves {
             return;
         }
         while (holders.size() > kept) {
-            String worst = worst(holders);
+            String worst = worst(table, holders);
             holders.remove(worst);
             shift(worst, -table.weight());
         }
@@ -153,22 +161,28 @@ final class Moves {
             return false;
         }
         List<String> holders = table.placement().holders();
-        long reached = holders.stream()
-                .filter(load::containsKey)
-                .map(zoneOf)
-                .distinct()
-                .count();
+        long reached =
+                usableAmong(table, holders).stream().map(zoneOf).distinct().count();
         return reached < Math.min(zones, wanted(table, 1));
     }
 
-    /** The holder to take away: one that is unusable or down, or else the fullest in the zone that has the most. */
-    private String worst(List<String> holders) {
+    /** The holder to take away: one that is unusable, can't load it or is down, or else the fullest in the zone that has the most. */
+    private String worst(Held table, List<String> holders) {
+        List<String> usable = usableAmong(table, holders);
         return Collections.max(
                 holders,
-                Comparator.comparingLong(
-                                (String node) -> load.containsKey(node) && isLive.test(node) ? 0 : burden(node))
-                        .thenComparingInt(node -> inZoneOf(node, holders))
+                Comparator.comparingLong((String node) ->
+                                !usable.contains(node) ? Long.MAX_VALUE : isLive.test(node) ? 0 : burden(node))
+                        .thenComparingInt(node -> inZoneOf(node, usable))
                         .thenComparingLong(this::burden));
+    }
+
+    private List<String> usableAmong(Held table, List<String> holders) {
+        return holders.stream().filter(node -> isUsable(node, table)).toList();
+    }
+
+    private boolean isUsable(String node, Held table) {
+        return load.containsKey(node) && !rooms.isStuck(node, table.table());
     }
 
     private int inZoneOf(String node, List<String> holders) {
@@ -186,7 +200,7 @@ final class Moves {
     private int usableHolders(Held table) {
         int usable = 0;
         for (String node : table.placement().holders()) {
-            usable += load.containsKey(node) ? 1 : 0;
+            usable += isUsable(node, table) ? 1 : 0;
         }
         return usable;
     }
@@ -220,11 +234,13 @@ final class Moves {
         List<String> holders = table.placement().holders();
         List<String> staying =
                 holders.stream().filter(node -> !node.equals(from)).toList();
-        Optional<String> to = lightest(holders, staying);
+        Optional<String> to = lightest(table, holders, staying);
         if (to.isPresent()
-                && worst(Stream.concat(holders.stream(), to.stream()).toList()).equals(from)) {
+                && worst(table, Stream.concat(holders.stream(), to.stream()).toList())
+                        .equals(from)) {
             long gap = burden(from) - burden(to.get());
-            if (gap > slack && 2 * table.weight() <= gap) {
+            if (gap > slack && rooms.weigh(from, table.weight()) + rooms.weigh(to.get(), table.weight()) <= gap) {
+                rooms.take(to.get(), table.bytes());
                 planned.put(
                         table.table(),
                         Stream.concat(holders.stream(), to.stream()).toList());
@@ -240,9 +256,12 @@ final class Moves {
     }
 
     /** Of the zones with the fewest of {@code beside}. */
-    private Optional<String> lightest(List<String> except, List<String> beside) {
+    private Optional<String> lightest(Held table, List<String> except, List<String> beside) {
         return load.keySet().stream()
-                .filter(node -> isLive.test(node) && !isFull.test(node) && !except.contains(node))
+                .filter(node -> isLive.test(node)
+                        && !isFull.test(node)
+                        && !except.contains(node)
+                        && rooms.fits(node, table.bytes()))
                 .min(Comparator.comparingInt((String node) -> inZoneOf(node, beside))
                         .thenComparingLong(this::burden));
     }
@@ -250,7 +269,7 @@ final class Moves {
     /** Unusable nodes weigh the most, then those that are down. */
     private long burden(String node) {
         Long bytes = load.get(node);
-        return bytes == null ? Long.MAX_VALUE : isLive.test(node) ? bytes : Long.MAX_VALUE - 1;
+        return bytes == null ? Long.MAX_VALUE : isLive.test(node) ? rooms.weigh(node, bytes) : Long.MAX_VALUE - 1;
     }
 
     private void shift(String node, long bytes) {

@@ -6,7 +6,6 @@ import almanac.engine.port.Scheduler;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
-import almanac.format.rows.RowSet;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
@@ -101,8 +100,8 @@ public final class OpenFiles {
     }
 
     /** Fails unless the disk has room for all of these together, and for indexing the rows. */
-    public CompletableFuture<?> requireRoomFor(List<FileRef> files, RowSet rows) {
-        long bytes = rows.copyBytes()
+    public CompletableFuture<?> requireRoomFor(List<FileRef> files, long rowBytes) {
+        long bytes = rowBytes
                 + files.stream()
                         .filter(file -> file.address() instanceof Address.Stored && file.length() >= heapBytes)
                         .mapToLong(FileRef::length)

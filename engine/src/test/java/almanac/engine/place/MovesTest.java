@@ -3,6 +3,7 @@ package almanac.engine.place;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.copy.Capacity;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +15,7 @@ class MovesTest {
     private static final long MEGABYTE = 1 << 20;
 
     private final Map<String, Moves.Held> tables = new TreeMap<>();
+    private final Map<String, Capacity> capacities = new TreeMap<>();
     private long copiesMade;
 
     @Test
@@ -46,11 +48,11 @@ class MovesTest {
         List<Moves.Held> held = List.copyOf(tables.values());
         List<String> usable = List.of("a", "c", "d");
 
-        assertThat(Moves.plan(held, usable, List.of("a", "c")::contains, _ -> false, _ -> "", 10))
+        assertThat(Moves.plan(held, usable, List.of("a", "c")::contains, _ -> false, _ -> "", Map.of(), 10))
                 .containsEntry("t", List.of("a", "c"));
-        assertThat(Moves.plan(held, usable, List.of("a", "b", "c")::contains, _ -> false, _ -> "", 10))
+        assertThat(Moves.plan(held, usable, List.of("a", "b", "c")::contains, _ -> false, _ -> "", Map.of(), 10))
                 .isEmpty();
-        assertThat(Moves.plan(held, usable, _ -> false, _ -> false, _ -> "", 10))
+        assertThat(Moves.plan(held, usable, _ -> false, _ -> false, _ -> "", Map.of(), 10))
                 .isEmpty();
     }
 
@@ -137,7 +139,13 @@ class MovesTest {
 
     private Map<String, List<String>> step(String... usable) {
         Map<String, List<String>> plan = Moves.plan(
-                List.copyOf(tables.values()), List.of(usable), _ -> true, _ -> false, MovesTest::zoneOf, 1000);
+                List.copyOf(tables.values()),
+                List.of(usable),
+                _ -> true,
+                _ -> false,
+                MovesTest::zoneOf,
+                capacities,
+                1000);
         plan.forEach((name, holders) -> {
             Moves.Held was = tables.get(name);
             copiesMade += Math.max(0, holders.size() - holders(name).size());

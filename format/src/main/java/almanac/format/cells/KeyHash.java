@@ -5,10 +5,16 @@ import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The seeded hash that partitions and orders a table's keys. Hashes compare as unsigned numbers. */
 public final class KeyHash {
+    private final long seed;
     private final Hasher64 hasher;
 
     public KeyHash(long seed) {
+        this.seed = seed;
         this.hasher = Hashing.komihash5_0(seed);
+    }
+
+    public long seed() {
+        return seed;
     }
 
     /** Which of 2^{@code bits} partitions holds a hash: its top bits. */

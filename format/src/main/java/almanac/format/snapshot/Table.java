@@ -7,6 +7,7 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
+import almanac.format.rows.RowSet;
 import java.util.List;
 
 /** A snapshot together with its base. */
@@ -55,6 +56,12 @@ public record Table(Snapshot snapshot, Base base) {
     /** The size of its data files and edits, which is what a copy holds. */
     public long bytes() {
         return base.file().bytes() + Run.bytes(snapshot.edits());
+    }
+
+    /** The same with its rows packed, as they are on a copy's disk. */
+    public long copyBytes() {
+        RowSet rows = base.file().rowSet();
+        return bytes() - rows.bytes() + (rows.isEmpty() ? 0 : rows.copyBytes());
     }
 
     /** Every file that its snapshot or its base names. */

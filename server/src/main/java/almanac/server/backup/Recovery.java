@@ -5,6 +5,7 @@ import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
@@ -273,8 +274,8 @@ public final class Recovery {
                 cluster.with(Role.SERVE).stream().map(NodeConfig::id).toList());
         records.replaceAll(Placement.FAMILY, was -> {
             Collections.rotate(servers, 1);
-            List<String> holders = servers.stream().limit(was.copies()).toList();
-            return was.heldBy(holders);
+            int shards = was.present().count();
+            return was.heldAs(List.of(Sharding.deal(shards, was.copies(), servers, _ -> "", _ -> shards)));
         });
     }
 

@@ -108,7 +108,7 @@ final class PlacementRoutes {
         candidates
                 .filter(placement -> placement.value() != null && placement.generation() > since)
                 .forEach(placement ->
-                        changed.put(placement.name(), placement.get().holders()));
+                        changed.put(placement.name(), placement.get().present().holders()));
         long count = readsAll ? logged.count() : readable(catalog, grant).count();
         return fields("nodes", nodes(), "tables", changed, "revision", logged.revision(), "table_count", count);
     }
@@ -124,7 +124,7 @@ final class PlacementRoutes {
         placements.forEach(placement -> {
             Pointer pointer = catalog.get(Pointer.FAMILY, placement.name());
             if (placement.value() != null && pointer != null && pointer.exists()) {
-                holders.put(placement.name(), placement.get().holders());
+                holders.put(placement.name(), placement.get().present().holders());
             }
         });
         return holders;

@@ -2,6 +2,7 @@ package almanac.server.node;
 
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Placements;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which tables one loss would leave without a copy.
  *
- * @param lastHolders the nodes that hold a table of which no other node has a ready copy
- * @param tablesOnlyIn for each zone, how many tables have no ready copy outside it
+ * @param lastHolders the nodes that hold a table, or a shard, of which no other node has a ready copy
+ * @param tablesOnlyIn for each zone, how many tables have a shard with no ready copy outside it
  */
 record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
     /** A node that names this many tables as loading may have more, so none of its copies count. */
@@ -51,38 +52,38 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
             Map<String, Set<String>> loading,
             UnaryOperator<String> zoneOf) {
         Exposure exposure = new Exposure(new HashSet<>(), new HashMap<>());
-        Map<List<String>, Long> loaded = new HashMap<>();
-        groups.forEach(group -> loaded.merge(group.placement().holders(), (long) group.tables(), Long::sum));
+        Map<Sharding, Long> loaded = new HashMap<>();
+        groups.forEach(group -> loaded.merge(group.placement().present(), (long) group.tables(), Long::sum));
         apart.forEach((table, placement) -> {
-            loaded.merge(placement.holders(), -1L, Long::sum);
-            exposure.count(table, placement.holders(), loading, zoneOf);
+            loaded.merge(placement.present(), -1L, Long::sum);
+            exposure.count(table, 1, placement.present(), loading, zoneOf);
         });
         loaded.values().removeIf(tables -> tables <= 0);
-        loaded.forEach((holders, tables) -> exposure.count("", tables, holders, loading, zoneOf));
+        loaded.forEach((sharding, tables) -> exposure.count("", tables, sharding, loading, zoneOf));
         return exposure;
     }
 
-    void count(String table, List<String> holders, Map<String, Set<String>> loading, UnaryOperator<String> zoneOf) {
-        count(table, 1, holders, loading, zoneOf);
-    }
-
-    private void count(
+    void count(
             String table,
             long times,
-            List<String> holders,
+            Sharding sharding,
             Map<String, Set<String>> loading,
             UnaryOperator<String> zoneOf) {
-        List<String> answering = holders.stream()
-                .filter(holder -> hasCopy(loading.get(holder), table))
-                .toList();
-        List<String> last = answering.isEmpty() ? holders : answering;
-        if (answering.size() < 2) {
-            lastHolders.addAll(last);
+        Set<String> onlyIn = new HashSet<>();
+        for (List<String> holders : sharding.shards()) {
+            List<String> answering = holders.stream()
+                    .filter(holder -> hasCopy(loading.get(holder), table))
+                    .toList();
+            List<String> last = answering.isEmpty() ? holders : answering;
+            if (answering.size() < 2) {
+                lastHolders.addAll(last);
+            }
+            List<String> zones = last.stream().map(zoneOf).distinct().toList();
+            if (zones.size() == 1) {
+                onlyIn.addAll(zones);
+            }
         }
-        List<String> zones = last.stream().map(zoneOf).distinct().toList();
-        if (zones.size() == 1) {
-            tablesOnlyIn.merge(zones.getFirst(), times, Long::sum);
-        }
+        onlyIn.forEach(zone -> tablesOnlyIn.merge(zone, times, Long::sum));
     }
 
     private static boolean hasCopy(@Nullable Set<String> loading, String table) {

@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. */
+/** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. Small ones go by {@link LoopLinks}. */
 final class HttpPeers implements Peers {
     static final String PATH = "/internal/call";
     private static final int WINDOW_BYTES = 16 << 20;
@@ -54,12 +54,14 @@ final class HttpPeers implements Peers {
     private final PeerNetwork network;
     private final Vertx vertx;
     private final Context context;
+    private final LoopLinks loopLinks;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     HttpPeers(ClusterConfig cluster, PeerNetwork network, Vertx vertx) {
         this.network = network;
         this.vertx = vertx;
         this.context = vertx.getOrCreateContext();
+        this.loopLinks = new LoopLinks(network, context);
         learn(cluster);
     }
 
@@ -113,6 +115,18 @@ final class HttpPeers implements Peers {
             fail(node, reply);
         } else {
             context.runOnContext(_ -> send(link, message, timeoutMillis, reply));
+        }
+        return reply;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendSmall(String node, byte[] message, long timeoutMillis) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        Link link = links.get(node);
+        if (link == null) {
+            fail(node, reply);
+        } else {
+            loopLinks.send(link.node, message, timeoutMillis, reply);
         }
         return reply;
     }

@@ -102,6 +102,10 @@ final class NodeOperations implements Operations {
             HttpPeers.serve(request, network, engine);
             return true;
         }
+        if (CallingLink.PATH.equals(path)) {
+            AnsweringLink.serve(request, network, engine);
+            return true;
+        }
         if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {
             network.forBulk(request.connection());
             Neighbours.answer(request, copies::offer);

@@ -1,7 +1,12 @@
 package almanac.server.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.port.Scheduler;
 import almanac.engine.port.Troubles;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -9,11 +14,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks as virtual threads under one lock, which a task lets go of only while it waits. Nodes give virtual threads a
@@ -81,7 +88,9 @@ public final class TaskScheduler implements Scheduler {
     public CompletableFuture<Void> timer(long millis) {
         CompletableFuture<Void> fired = new CompletableFuture<>();
 
-        Future<?> scheduled = timers.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
+        // An event loop's own timers take no lock, and wake no other thread.
+        ScheduledExecutorService clock = requireNonNullElse(currentLoop(), timers);
+        Future<?> scheduled = clock.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
         fired.handle((_, _) -> scheduled.cancel(false));
         return fired;
     }
@@ -116,5 +125,13 @@ public final class TaskScheduler implements Scheduler {
             }
             return true;
         });
+    }
+
+    /** Null unless the calling thread is an event loop. */
+    static @Nullable EventLoop currentLoop() {
+        return Thread.currentThread() instanceof FastThreadLocalThread
+                        && ThreadExecutorMap.currentExecutor() instanceof EventLoop loop
+                ? loop
+                : null;
     }
 }

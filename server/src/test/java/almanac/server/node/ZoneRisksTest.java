@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Placements;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Role;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
@@ -51,6 +52,16 @@ class ZoneRisksTest {
     }
 
     @Test
+    void eachShardNeedsACopyOfItsOwnElsewhere() {
+        Sharding sharding =
+                new Sharding(List.of(List.of("a1", "b1"), List.of("b1", "b2"), List.of("b1", "b2"), List.of("a1")));
+        exposure.count(
+                "acme/big", 1, sharding, Map.of("a1", Set.of(), "b1", Set.of(), "b2", Set.of()), ZoneRisksTest::zoneOf);
+
+        assertThat(exposure).isEqualTo(new Exposure(Set.of("a1"), Map.of("a", 1L, "b", 1L)));
+    }
+
+    @Test
     void noZoneIsSafeWhileObjectsMove() {
         List<List<String>> withoutZones = List.of(List.of("a1", "b1", "c1"));
         assertThat(unsafe(withoutZones, "a1", "b1", "c1")).containsExactly("a", "b", "c");
@@ -59,10 +70,10 @@ class ZoneRisksTest {
     @Test
     void aCopyThatIsStillLoadingStandsInForNoOther() {
         Map<String, Set<String>> loading = Map.of("a1", Set.of(), "b1", Set.of("acme/new"));
-        exposure.count("acme/old", List.of("a1", "b1"), loading, ZoneRisksTest::zoneOf);
+        exposure.count("acme/old", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf);
         assertThat(exposure.lastHolders()).isEmpty();
 
-        exposure.count("acme/new", List.of("a1", "b1"), loading, ZoneRisksTest::zoneOf);
+        exposure.count("acme/new", 1, Sharding.whole(List.of("a1", "b1")), loading, ZoneRisksTest::zoneOf);
         assertThat(exposure.lastHolders()).containsExactly("a1");
         assertThat(unsafe(SETTLED, "a1", "b1", "c1")).containsExactly("a");
     }

@@ -1,0 +1,93 @@
+package almanac.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetSocket;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a link between two nodes' event loops. Each frame is a length, a call's number and a message, and replies come in
+ * any order. What a loop writes in one turn leaves together. It belongs to the channel's loop.
+ */
+abstract class LinkFrames extends ByteToMessageDecoder {
+    private static final int HEAD_BYTES = 2 * Integer.BYTES;
+
+    private @Nullable ChannelHandlerContext context;
+    private @Nullable ByteBuf unsent;
+    private final Runnable flush = this::flush;
+
+    abstract void received(int number, byte[] message);
+
+    /** Whether to go on with the frames that have come. */
+    boolean takesMore() {
+        return true;
+    }
+
+    /** It reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
+    final void takeOver(NetSocket socket) {
+        ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
+        vertxHandler.pipeline().addBefore(vertxHandler.name(), "link", this);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+        context = added;
+    }
+
+    final boolean isConnected() {
+        return context != null;
+    }
+
+    final int unsentBytes() {
+        return unsent == null ? 0 : unsent.readableBytes();
+    }
+
+    /** Only once it is connected. */
+    final void write(int number, byte[] message) {
+        ChannelHandlerContext link = requireNonNull(context);
+        if (unsent == null) {
+            unsent = link.alloc().ioBuffer(1024 + message.length);
+            link.executor().execute(flush);
+        }
+        unsent.writeInt(message.length).writeInt(number).writeBytes(message);
+    }
+
+    final void flush() {
+        ByteBuf frames = unsent;
+        unsent = null;
+        if (frames != null && context != null) {
+            var _ = context.writeAndFlush(frames, context.voidPromise());
+        }
+    }
+
+    /** Past the handlers of Vert.x and TLS, whose close waits for the other side to read. */
+    final void close() {
+        ChannelHandlerContext first =
+                context == null ? null : context.pipeline().firstContext();
+        if (first != null) {
+            var _ = first.close();
+        }
+    }
+
+    @Override
+    protected final void decode(ChannelHandlerContext ignored, ByteBuf in, List<Object> out) {
+        while (in.readableBytes() >= HEAD_BYTES
+                && in.readableBytes() - HEAD_BYTES >= in.getInt(in.readerIndex())
+                && takesMore()) {
+            byte[] message = new byte[in.readInt()];
+            int number = in.readInt();
+            in.readBytes(message);
+            received(number, message);
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext ignored, Throwable broken) {
+        close();
+    }
+}
