@@ -49,6 +49,7 @@ public final class Likeness {
     private final PreviousFile previous;
     private volatile Stage stage;
     private @Nullable CompletableFuture<Boolean> deciding;
+    private int samples;
     private long comparedSet;
     private long freshBytes;
     private long nextSampleBytes;
@@ -125,14 +126,16 @@ public final class Likeness {
     }
 
     private Matched compare(Matched chunk, Table table, Packing packing) {
-        boolean isFirst = deciding == null;
+
         if (stage instanceof Sampling && (deciding == null || deciding.isDone()) && freshBytes >= nextSampleBytes) {
+            samples++;
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
             deciding = node.scheduler()
                     .spawn(() -> looksAlike(table, chunk.fresh().frames().getFirst()) && begin(table));
         }
-        // A file that didn't start alike seldom becomes so, and doesn't wait for its later samples.
-        if (deciding != null && (isFirst || stage instanceof Opening)) {
+        // All parts wait for the first sample. A file that didn't start alike seldom becomes so, and waits for no
+        // other.
+        if (deciding != null && (samples == 1 || stage instanceof Opening)) {
             node.scheduler().awaitDone(deciding, CHUNK_PAUSE_MILLIS);
         }
         if (!(stage instanceof Comparing(TableView view))) {
