@@ -237,6 +237,12 @@ public final class Table {
         return upload(opening.json().required("upload").asString(), transport.crewOf(opening));
     }
 
+    /** The open uploads, and the last 20 that have ended within a day, refused ones too. The newest comes first. */
+    public List<UploadSummary> uploads() {
+        return Json.list(
+                transport.json(Call.get(path + "/uploads"), "uploads").required("uploads"), UploadSummary::new);
+    }
+
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
         return upload(id, null);

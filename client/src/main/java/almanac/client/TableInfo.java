@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A table's shape, size and copies. */
-public record TableInfo(JsonTree json) implements Reply {
+public record TableInfo(JsonTree json) implements TableActivity {
     public record Copy(String node, long version) {}
 
     /** The latest committed version. */

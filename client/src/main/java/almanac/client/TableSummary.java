@@ -1,7 +1,7 @@
 package almanac.client;
 
 /** One line of a tenant's list of tables. */
-public record TableSummary(JsonTree json) implements Reply {
+public record TableSummary(JsonTree json) implements TableActivity {
     public String name() {
         return json.required("name").asString();
     }

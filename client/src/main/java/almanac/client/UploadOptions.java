@@ -98,6 +98,16 @@ public final class UploadOptions {
         return with("expect_rows", rows);
     }
 
+    /** A tag for where the file came from, which the table shows from this upload's commit until another upload gives one. */
+    public UploadOptions source(String tag) {
+        return with("source", tag);
+    }
+
+    /** Refuses the upload with {@code source_changed} unless the table has this {@link TableActivity#source()} at the commit. Empty stands for none, or no table. */
+    public UploadOptions ifSource(String tag) {
+        return with("if_source", tag);
+    }
+
     /** The table's column takes the name that it has in the file, and keeps its edits. Call it for each such column. */
     public UploadOptions rename(String column, String newName) {
         return plus("rename", column + ":" + newName);

@@ -18,6 +18,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.maintain.Folds;
+import almanac.engine.maintain.LastReads;
 import almanac.engine.maintain.Purges;
 import almanac.engine.node.Node;
 import almanac.engine.place.Balancer;
@@ -69,6 +70,7 @@ public final class Engine {
     private final Lookups lookups;
     private final Compactor compactor;
     private final Folds folds;
+    private final LastReads lastReads;
     private final Cleaner cleaner;
     private final TenantRemoval tenantRemoval;
     private final @Nullable Committer committer;
@@ -104,7 +106,8 @@ public final class Engine {
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);
         tables = new Tables(node, writes, history, rates, quotas, local);
-        reads = new Reads(node, history, local);
+        lastReads = new LastReads(node);
+        reads = new Reads(node, history, local, lastReads::note);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
         tenantRemoval = new TenantRemoval(node, writes, tokens);
@@ -162,6 +165,7 @@ public final class Engine {
                 folds.start();
                 cleaner.start();
                 tenantRemoval.start(cleaner);
+                lastReads.start(cleaner::isOnDuty);
                 new Balancer(node, cleaner).start();
             }
             if (copies != null) {

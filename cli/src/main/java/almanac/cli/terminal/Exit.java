@@ -62,8 +62,13 @@ public enum Exit {
     private static Exit ofRefusal(RefusedException refused) {
         return switch (refused.code()) {
             case "unauthorized", "forbidden" -> DENIED;
-            case "conflict", "row_changed", "settings_changed", "table_exists", "schema_mismatch", "too_few_rows" ->
-                CONFLICT;
+            case "conflict",
+                    "row_changed",
+                    "settings_changed",
+                    "source_changed",
+                    "table_exists",
+                    "schema_mismatch",
+                    "too_few_rows" -> CONFLICT;
             default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
         };
     }

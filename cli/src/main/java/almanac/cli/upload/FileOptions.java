@@ -84,6 +84,20 @@ final class FileOptions {
             description = "The table's column takes the file's name for it, and keeps its edits. May be repeated.")
     List<String> renames = List.of();
 
+    @Option(
+            names = "--source",
+            paramLabel = "TAG",
+            description = "A tag for where the file came from, which `status TABLE` then shows.")
+    @Nullable
+    String source;
+
+    @Option(
+            names = "--if-source",
+            paramLabel = "TAG",
+            description = "Only if the table still has this source, or with '' none.")
+    @Nullable
+    String ifSource;
+
     @Option(names = "--dry-run", description = "Commit nothing, and report what would change.")
     boolean dryRun;
 
@@ -128,6 +142,8 @@ final class FileOptions {
         put(query, "on_clash", onClash);
         put(query, "allow_shrink", allowShrink);
         put(query, "expect_rows", expectRows);
+        put(query, "source", source);
+        put(query, "if_source", ifSource);
         put(query, "dry_run", dryRun ? "true" : null);
         put(query, "create", noCreate ? "false" : null);
         put(query, "duplicates", duplicates == null ? null : duplicates.name().toLowerCase(Locale.ROOT));

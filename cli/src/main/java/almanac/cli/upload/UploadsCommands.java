@@ -5,7 +5,13 @@ import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.JsonTree;
+import almanac.client.Problem;
 import almanac.client.Table;
+import almanac.client.UploadSummary;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -13,13 +19,48 @@ import picocli.CommandLine.Parameters;
 /** An upload that was opened earlier. */
 @Command(
         name = "uploads",
-        description = "Look into an upload, or abort it.",
-        subcommands = {UploadsCommands.Show.class, UploadsCommands.Edits.class, UploadsCommands.Abort.class},
+        description = "List a table's uploads, look into one, or abort it.",
+        subcommands = {
+            UploadsCommands.ListUploads.class,
+            UploadsCommands.Show.class,
+            UploadsCommands.Edits.class,
+            UploadsCommands.Abort.class
+        },
         footer = "  almanac uploads edits acme/prices UPLOAD")
 public final class UploadsCommands {
     abstract static class OneUpload extends TableCommand {
         @Parameters(index = "1", paramLabel = "UPLOAD", description = "The upload's id.")
         String id = "";
+    }
+
+    @Command(name = "list", description = "List the open uploads and the last 20 of the past day, refused ones too.")
+    static final class ListUploads extends TableCommand {
+        @Override
+        protected Exit run(Table table) {
+            List<UploadSummary> uploads = table.uploads();
+            output.result(
+                    Map.of("uploads", uploads.stream().map(UploadSummary::json).toList()),
+                    () -> uploads.isEmpty() ? "No uploads." : describe(uploads));
+            return Exit.OK;
+        }
+
+        private static String describe(List<UploadSummary> uploads) {
+            List<List<String>> lines = new ArrayList<>();
+            lines.add(List.of("upload", "state", "time", "by", "outcome"));
+            for (UploadSummary upload : uploads) {
+                String outcome = upload.result()
+                        .map(result -> "version " + result.version())
+                        .or(() -> upload.error().map(Problem::message))
+                        .orElse("");
+                lines.add(List.of(
+                        upload.id(),
+                        upload.state(),
+                        upload.time().map(Instant::toString).orElse(""),
+                        upload.tokenName(),
+                        outcome));
+            }
+            return Text.table(lines);
+        }
     }
 
     @Command(name = "show", description = "Show an upload's state, and its result or error.")

@@ -67,6 +67,8 @@ public final class Shares {
             if (pointer != null) {
                 notices.accept(new Notice(revision, pointer, holders(pointerKey), Notice.Kind.REPEATED));
             }
+        } else if (change.key().startsWith(LastRead.FAMILY.prefix())) {
+            notices.accept(new Notice(revision, change, List.of(), Notice.Kind.QUIET));
         } else {
             notices.accept(new Notice(revision, change, null, Notice.Kind.PUBLIC));
         }
@@ -87,7 +89,7 @@ public final class Shares {
         for (Change record : records) {
             if (record.key().startsWith(Pointer.FAMILY.prefix())) {
                 pointers.put(record.key(), record);
-            } else {
+            } else if (!record.key().startsWith(LastRead.FAMILY.prefix())) {
                 (record.key().startsWith(Placement.FAMILY.prefix()) ? placements : common).add(record);
             }
         }

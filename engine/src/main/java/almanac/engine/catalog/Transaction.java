@@ -36,6 +36,17 @@ public final class Transaction {
         return require(record);
     }
 
+    /** Deletes a record, whatever it holds. */
+    public Transaction delete(Family<?> family, String name) {
+        updates.add(new PointerStore.Update(family.key(name), null));
+        return this;
+    }
+
+    /** Whether it writes or deletes a record of that family. */
+    public boolean changes(Family<?> family) {
+        return updates.stream().anyMatch(update -> update.key().startsWith(family.prefix()));
+    }
+
     /** Takes on the updates of a swap whose conditions it has required already. */
     public Transaction updating(PointerStore.Swap swap) {
         updates.addAll(swap.updates());

@@ -1,5 +1,6 @@
 package almanac.engine.commit;
 
+import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.node.Node;
@@ -55,6 +56,12 @@ record DraftPlacement(Node node, Draft draft) {
 
     private Placement showing(Placement placement, int shards) {
         return placement.showing(shards, node.members(), node.catalog(), draft.name());
+    }
+
+    void remove() {
+        draft.transaction()
+                .replace(record(), null)
+                .delete(LastRead.FAMILY, draft.name().toString());
     }
 
     /** Makes the swap depend on them, since the mirror may be behind. */

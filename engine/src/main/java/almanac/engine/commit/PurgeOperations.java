@@ -99,7 +99,7 @@ public final class PurgeOperations {
                     Commit.Kind.DROP, Grant.ADMIN.token(), 0, null, draft.nextBase(Base.NONE.content()), List.of());
         }
         if (draft.generation() > 0) {
-            draft.transaction().replace(new DraftPlacement(node, draft).record(), null);
+            new DraftPlacement(node, draft).remove();
             cut(table, Base.NONE.content(), List.of(), Purged.NOTHING, 0);
         }
         return new Outcome.Done();
@@ -114,7 +114,7 @@ public final class PurgeOperations {
                 content,
                 orders,
                 was.version(),
-                old.lineage().purged(was.version()));
+                old.lineage().purged(was.version()).with(draft.table().deliveries()));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         draft.set(new Table(snapshot, base));
         Versioned<Erasure> earlier =

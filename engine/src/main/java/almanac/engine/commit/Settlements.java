@@ -1,5 +1,6 @@
 package almanac.engine.commit;
 
+import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Enters a batch of {@link Operation.Settle}s in a draft, so that the parts of an upload share their commits. */
-record Settlements(Draft draft) {
+record Settlements(Node node, Draft draft) {
     /** Keeps a swap far below the pointer service's limit. */
     private static final long RECORD_BYTES = 1 << 20;
 
@@ -49,6 +50,9 @@ record Settlements(Draft draft) {
         }
         return draft.once(settle.request(), () -> {
             draft.transaction().updating(settle.records());
+            if (settle.outcome() instanceof Outcome.PartRefused part) {
+                new UploadNews(node, draft).failed(part.problem());
+            }
             return settle.outcome();
         });
     }

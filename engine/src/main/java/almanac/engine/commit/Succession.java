@@ -9,6 +9,7 @@ import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Prepared;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Table;
@@ -19,6 +20,21 @@ import java.util.stream.Stream;
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
     Base baseWith(Base.Live content) {
+        return next(content).with(deliveries());
+    }
+
+    private Deliveries deliveries() {
+        Table table = work.table();
+        if (upload.plan() instanceof UploadPlan.Restore) {
+            return table.lineage().deliveries();
+        }
+        String source = upload.options().ruleOptions().source();
+        Deliveries next =
+                source == null ? table.deliveries() : table.deliveries().from(source);
+        return upload.plan().replacesFile() ? next.replacedAt(node.scheduler().wallMillis()) : next;
+    }
+
+    private Base next(Base.Live content) {
         Table table = work.table();
         long version = draft.nextVersion();
         Lineage was = table.lineage();

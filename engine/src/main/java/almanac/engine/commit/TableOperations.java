@@ -97,7 +97,7 @@ final class TableOperations {
                 Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
         draft.replace(
                 Commit.Kind.DROP, request.token(), 0, null, draft.nextBase(new Base.Dropped(settings)), List.of());
-        draft.transaction().replace(placement.record(), null);
+        placement.remove();
         return new Outcome.Committed(draft.table().version());
     }
 
@@ -143,8 +143,7 @@ final class TableOperations {
         if (!base.equals(table.base())
                 && !Fold.isRaced(node.catalog(), draft.name())
                 && draft.guard(List.of(fold.guard()))) {
-            draft.set(new Table(
-                    table.snapshot().move(base.encode(), UnaryOperator.identity(), UnaryOperator.identity()), base));
+            draft.set(table.with(base));
         }
         return new Outcome.Done();
     }

@@ -369,7 +369,7 @@ final class TableWriter {
     /** The outcomes of the first writes, and usually of all. */
     private List<Outcome> prepare(Draft draft, List<Waiting> batch, Charge charge) {
         if (batch.getFirst().isSettlement()) {
-            return new Settlements(draft)
+            return new Settlements(node, draft)
                     .apply(batch.stream()
                             .map(waiting -> (Operation.Settle) waiting.write().operation())
                             .toList());

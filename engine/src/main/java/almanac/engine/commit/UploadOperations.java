@@ -59,6 +59,7 @@ final class UploadOperations {
     private final Draft draft;
     private final Table table;
     private final DraftPlacement placement;
+    private final UploadNews news;
 
     UploadOperations(Node node, History history, Draft draft, DraftPlacement placement) {
         this.node = node;
@@ -66,6 +67,7 @@ final class UploadOperations {
         this.draft = draft;
         this.table = draft.table();
         this.placement = placement;
+        this.news = new UploadNews(node, draft);
     }
 
     Outcome open(Upload asked, @Nullable SmallFile file) {
@@ -81,7 +83,7 @@ final class UploadOperations {
         draft.requireTenantOf(request);
         Key key = draft.keyOf(request);
         Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
-        draft.readOutcomes(List.of(key, ownKey));
+        draft.readOutcomes(List.of(key, ownKey, news.key()));
         Remembered earlier = draft.outcome(key);
         if (earlier != null && earlier.isFinal()) {
             return earlier.replayFor(request);
@@ -172,7 +174,7 @@ final class UploadOperations {
     private Outcome end(Upload upload, List<PointerStore.Condition> guards, Supplier<Outcome> decide) {
         Key ownKey = Remembered.keyOfUpload(draft.hash(), upload.id());
         Key key = draft.keyOf(upload.request());
-        draft.readOutcomes(List.of(ownKey, key));
+        draft.readOutcomes(List.of(ownKey, key, news.key()));
         Remembered own = draft.outcome(ownKey);
         Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
         Outcome replay = bound != null && bound.isFinal() ? bound.replayFor(upload.request()) : null;
@@ -197,6 +199,7 @@ final class UploadOperations {
     }
 
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
+        news.ended(upload, ended);
         draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(ended));
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
             draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ended));

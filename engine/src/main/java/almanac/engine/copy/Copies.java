@@ -83,10 +83,13 @@ public final class Copies {
         staged.start(calls);
         calls.answer(Census.Ask.class, new Census(scheduler, settings.sizes().sliceBytes(), this)::answer);
         calls.answer(FileReads.Find.class, new FileReads(self, scheduler, this)::answer);
-        calls.answer(Traffic.Ask.class, new Traffic(scheduler, copies.all())::answer);
+
         calls.answer(Holdings.Ask.class, new Holdings(this)::answer);
         calls.answer(Capacity.Ask.class, _ -> capacity());
         reshares.start();
+        Traffic traffic = new Traffic(scheduler, copies.all());
+        calls.answer(Traffic.Ask.class, traffic::answer);
+        calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);

@@ -32,6 +32,9 @@ public final class Copy {
     /** Counted without a lock by any thread, and so only roughly. */
     int keysLookedUp;
 
+    /** Whether a key was looked up since {@link Traffic} last told of that. Any thread sets it. */
+    boolean wasRead;
+
     /** Keys that the tenant has paid for ahead. A lost update only lets a few more through. */
     public int prepaidKeys;
 
@@ -79,6 +82,7 @@ public final class Copy {
     /** Any thread. */
     public void countKeys(int keys) {
         keysLookedUp += keys;
+        wasRead = true;
         Residence rows = residence;
         if (rows != null) {
             rows.countKeys(keys);

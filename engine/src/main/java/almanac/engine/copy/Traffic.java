@@ -1,13 +1,16 @@
 package almanac.engine.copy;
 
 import almanac.engine.cluster.Call;
+import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Tells the balancer which of a node's copies are busy. */
+/** Tells which of a node's copies are busy, and which are read at all. */
 public final class Traffic {
     public static final long BUSY_KEYS_PER_SECOND = 1000;
 
@@ -21,6 +24,17 @@ public final class Traffic {
 
     /** By table, since the last time that anyone asked. */
     public record Report(Map<String, Long> keysPerSecond) {}
+
+    @JsonTypeName("read-tables")
+    public record AskRead() implements Call<Read> {
+        @Override
+        public Class<Read> replyType() {
+            return Read.class;
+        }
+    }
+
+    /** Those that were looked up since the last time that anyone asked. */
+    public record Read(List<TableName> tables) {}
 
     private final Scheduler scheduler;
     private final Collection<Copy> copies;
@@ -45,6 +59,19 @@ public final class Traffic {
                 }
             }
             return new Report(busy);
+        });
+    }
+
+    Read answer(AskRead ask) {
+        return scheduler.computed(() -> {
+            List<TableName> read = new ArrayList<>();
+            for (Copy copy : copies) {
+                if (copy.wasRead) {
+                    copy.wasRead = false;
+                    read.add(copy.name);
+                }
+            }
+            return new Read(read);
         });
     }
 }

@@ -35,6 +35,7 @@ public enum ErrorCode {
     ROW_CHANGED(412, "The edit's condition failed. Read the row again."),
     SETTINGS_CHANGED(412, "The settings no longer have the tag that `If-Match` names."),
     FILE_UNKNOWN(412, "`same_as` is not the digest of the table's last file. Send the file."),
+    SOURCE_CHANGED(412, "The table's `source` is not the tag that `if_source` names."),
     TENANT_CHANGED(412, "The tenant was deleted or made since `Almanac-Tenant-Id` was read."),
     TOO_LARGE(413, "The request passes a limit, or the node's memory could never hold it."),
     IDEMPOTENCY_KEY_REUSED(422, "That idempotency key came with another request before."),

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Lists the edits that a table holds against its file. */
 final class HeldEdits {
     private static final int KEYS_AT_ONCE = 16;
+    private static final int COUNTED_EXACTLY = 1000;
+    private static final int COUNTED_PAGES = 16;
 
     private final Node node;
     private final TableName name;
@@ -39,6 +41,7 @@ final class HeldEdits {
 
     private final Portions portions;
     private long bytes;
+    private boolean onlyCounts;
 
     HeldEdits(Node node, TableName name, Table table, boolean onlyClashes, Charge charge) {
         this.name = name;
@@ -47,6 +50,22 @@ final class HeldEdits {
         this.table = table;
         this.onlyClashes = onlyClashes;
         this.walksNotes = onlyClashes && !table.base().presumed().includeClashes();
+    }
+
+    /** The work is bounded, so beyond a thousand, or among very many edits, this is an estimate from the part that it has seen. */
+    long count() {
+        onlyCounts = true;
+        long count = 0;
+        long fromHash = 0;
+        for (int pages = 0; pages < COUNTED_PAGES && count <= COUNTED_EXACTLY; pages++) {
+            Page<Reads.HeldEdit> page = page(fromHash, COUNTED_EXACTLY + 1);
+            count += page.items().size();
+            if (page.next() == null) {
+                return count;
+            }
+            fromHash = Page.numbers(page.next(), 2)[1];
+        }
+        return Math.round(count * 0x1p63 / Math.max(1, fromHash >>> 1));
     }
 
     Page<Reads.HeldEdit> page(long fromHash, int limit) {
@@ -171,6 +190,9 @@ final class HeldEdits {
     }
 
     private @Nullable Map<String, String> named(Key key, @Nullable Row row) {
+        if (onlyCounts) {
+            return null;
+        }
         bytes += row == null
                 ? 0
                 : row.bytes()

@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,11 @@ public final class Reads {
     private final Node node;
     private final History history;
     private final LocalTables local;
+    private final Consumer<TableName> onRead;
 
-    public Reads(Node node, History history, LocalTables local) {
+    /** {@code onRead} hears of each table whose rows are listed or exported. */
+    public Reads(Node node, History history, LocalTables local, Consumer<TableName> onRead) {
+        this.onRead = onRead;
         this.local = local;
         this.node = node;
         this.history = history;
@@ -163,6 +167,7 @@ public final class Reads {
     /** @param version that of the first page, or null for the latest */
     public RowPage rows(TableName name, @Nullable Long version, @Nullable String cursor, int limit, Charge charge) {
         history.chargeBase(name, charge);
+        onRead.accept(name);
         RowCursor from = cursor == null ? null : RowCursor.parse(cursor);
         return atVersion(
                 name,
@@ -233,6 +238,7 @@ public final class Reads {
         history.chargeBase(name, charge);
         Table latest = version == null ? history.existing(name) : history.latest(name);
         long wanted = version == null ? latest.version() : version;
+        onRead.accept(name);
         // Before the pin, which is a write to the log.
         Export export = new Export(node, wanted == latest.version() ? latest : history.at(name, wanted), charge);
         asAskedFor(version, () -> {

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a write ended. Outcomes are saved with the change itself, in the same snapshot. */
@@ -138,6 +139,22 @@ public sealed interface Outcome {
                 throw new AlmanacException(requireNonNull(problem));
             }
             return result;
+        }
+    }
+
+    /** The last uploads that have ended, newest first. It is stored under a key of its own, and is no write's outcome. */
+    @JsonTypeName("Recent")
+    record Recent(List<Item> uploads) implements Outcome {
+        public static final Recent NONE = new Recent(List.of());
+
+        private static final int MOST = 20;
+
+        public record Item(long upload, long millis, String token) {}
+
+        public Recent and(Item newest) {
+            return new Recent(Stream.concat(Stream.of(newest), uploads.stream())
+                    .limit(MOST)
+                    .toList());
         }
     }
 

@@ -42,6 +42,11 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         return Key.of(hash, ByteBuffer.allocate(Long.BYTES).putLong(upload).array());
     }
 
+    /** Of the table's {@link Outcome.Recent} uploads. */
+    public static Key keyOfRecent(KeyHash hash) {
+        return Key.of(hash, new byte[1]);
+    }
+
     public static @Nullable Remembered find(LayerReader layers, Table table, Key key) {
         Value value = layers.find(Run.layers(table.snapshot().outcomes()), List.of(key), ObjectStore.Lane.PROMPT)
                 .get(key);

@@ -1,5 +1,7 @@
 package almanac.engine.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
@@ -9,6 +11,7 @@ import almanac.format.rule.Terms.OnClash;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param renames each as {@code old:new}
  * @param mode null for a replace
  * @param deleteColumn marks the rows that a merge takes out
+ * @param source a tag that the table takes on with the commit
+ * @param ifSource the tag that the table must have then, or empty for none
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RuleOptions(
@@ -26,8 +31,12 @@ public record RuleOptions(
         @Nullable Long expectRows,
         @Nullable List<String> renames,
         @Nullable Mode mode,
-        @Nullable String deleteColumn) {
+        @Nullable String deleteColumn,
+        @Nullable String source,
+        @Nullable String ifSource) {
     public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null, null, null);
+
+    private static final int SOURCE_BYTES = 1024;
 
     public enum Mode {
         /** The file has only the rows that changed. */
@@ -44,6 +53,26 @@ public record RuleOptions(
         if (renames != null && mode != null) {
             throw ErrorCode.INVALID_REQUEST.because("Only a replace can rename columns. Leave rename out.");
         }
+        if ((source != null || ifSource != null) && mode == Mode.EDITS) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A file that is saved as edits has no source. Leave source and if_source out.");
+        }
+        if ("".equals(source)
+                || Stream.of(source, ifSource)
+                        .anyMatch(tag -> tag != null && tag.getBytes(UTF_8).length > SOURCE_BYTES)) {
+            throw ErrorCode.INVALID_REQUEST.because("A source's tag has 1 to " + SOURCE_BYTES + " bytes.");
+        }
+    }
+
+    /** Without a source. */
+    public RuleOptions(
+            @Nullable OnClash onClash,
+            @Nullable Boolean allowShrink,
+            @Nullable Long expectRows,
+            @Nullable List<String> renames,
+            @Nullable Mode mode,
+            @Nullable String deleteColumn) {
+        this(onClash, allowShrink, expectRows, renames, mode, deleteColumn, null, null);
     }
 
     /** The field of a refusal that says that the renames don't fit the table's columns. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param overwrite whether the file ends all edits at or before the base
  * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
  * @param origin null also in a record of 0.2.0
+ * @param openedMillis 0 in a record of 0.2.0
  */
 public record Upload(
         long id,
@@ -39,7 +40,8 @@ public record Upload(
         EditPolicy policy,
         long base,
         @Nullable Origin origin,
-        Progress progress) {
+        Progress progress,
+        long openedMillis) {
     public static final Family<Upload> FAMILY =
             Family.of("upload/", Upload.class).decodedForEachRead();
 
@@ -130,6 +132,7 @@ public record Upload(
                     case CONFLICT,
                             SCHEMA_MISMATCH,
                             TOO_FEW_ROWS,
+                            SOURCE_CHANGED,
                             TOO_LARGE,
                             TABLE_NOT_FOUND,
                             INVALID_BASE,
@@ -197,11 +200,21 @@ public record Upload(
         EditPolicy inForce =
                 options.ruleOptions().policy().or(settings.policy()).or(cluster.policy());
         return new Upload(
-                id, table, kind, request, options, options.overwrites(settings), inForce, chosen, origin, progress);
+                id,
+                table,
+                kind,
+                request,
+                options,
+                options.overwrites(settings),
+                inForce,
+                chosen,
+                origin,
+                progress,
+                openedMillis);
     }
 
     public Upload startingFrom(@Nullable Origin found) {
-        return new Upload(id, table, kind, request, options, overwrite, policy, base, found, progress);
+        return new Upload(id, table, kind, request, options, overwrite, policy, base, found, progress, openedMillis);
     }
 
     /** Whether a purge may be committed while it is open. */
@@ -218,7 +231,7 @@ public record Upload(
         boolean moves =
                 outlastsPurges() && earlier() == Terms.Earlier.STAND && policy.effectiveOnClash() != Terms.OnClash.FILE;
         long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
-        return new Upload(id, table, kind, request, options, overwrite, policy, later, origin, progress);
+        return new Upload(id, table, kind, request, options, overwrite, policy, later, origin, progress, openedMillis);
     }
 
     /** What becomes of the edits at or before its base. */
@@ -244,7 +257,7 @@ public record Upload(
     }
 
     public Upload at(Progress next) {
-        return new Upload(id, table, kind, request, options, overwrite, policy, base, origin, next);
+        return new Upload(id, table, kind, request, options, overwrite, policy, base, origin, next, openedMillis);
     }
 
     public Outcome.Ended aborted() {

@@ -55,6 +55,7 @@ public final class UploadChecks {
         if (plan instanceof UploadPlan.AsEdits) {
             requireTable(current);
         }
+        requireSource(current);
         requireNoRival(current);
         if (options.refuses() && current.version() > base) {
             throw conflict(
@@ -100,6 +101,18 @@ public final class UploadChecks {
     private boolean takesLaterMerges(Table current) {
         return (plan instanceof UploadPlan.Replace || isUndo())
                 && current.base().replacedAt() > base;
+    }
+
+    private void requireSource(Table current) {
+        String wanted = options.ruleOptions().ifSource();
+        String source = current.deliveries().source();
+        if (wanted != null && !wanted.equals(source)) {
+            AlmanacException refusal = ErrorCode.SOURCE_CHANGED.because(
+                    "The table has "
+                            + (source.isEmpty() ? "no source" : "the source " + Problem.quote(source))
+                            + ", which is not the one that if_source names. Get the table again, and see whether the file is still to be sent.");
+            throw source.isEmpty() ? refusal : refusal.with("source", source);
+        }
     }
 
     private void requireNoRival(Table current) {

@@ -179,7 +179,17 @@ public final class UploadLog {
         barriers.pass();
         Upload.Progress progress = Upload.Progress.open(node.id());
         return new Upload(
-                Ids.next(node.scheduler()), table, kind, request, options, false, EditPolicy.UNSET, 0, null, progress);
+                Ids.next(node.scheduler()),
+                table,
+                kind,
+                request,
+                options,
+                false,
+                EditPolicy.UNSET,
+                0,
+                null,
+                progress,
+                node.scheduler().wallMillis());
     }
 
     /** The upload's record in the mirror. Another table's upload is as good as none. */

@@ -219,7 +219,8 @@ final class Auditor {
                 EditPolicy.UNSET,
                 end.base(),
                 null,
-                null);
+                null,
+                0);
     }
 
     private void moved(Ledger ledger, Pointer pointer) {

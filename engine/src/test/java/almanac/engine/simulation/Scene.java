@@ -347,7 +347,7 @@ final class Scene {
         Map<String, String> given = new HashMap<>();
         Stream.of(query.split("&"))
                 .filter(option -> !option.isEmpty())
-                .map(option -> option.split("="))
+                .map(option -> option.split("=", -1))
                 .forEach(option -> given.put(option[0], option[1]));
         return new UploadOptions(
                 given.get("key"),
@@ -374,7 +374,9 @@ final class Scene {
                         given.containsKey("mode")
                                 ? RuleOptions.Mode.valueOf(given.get("mode").toUpperCase(Locale.ROOT))
                                 : null,
-                        given.get("delete_column")),
+                        given.get("delete_column"),
+                        given.get("source"),
+                        given.get("if_source")),
                 given.containsKey("key") ? StoryKeys.current().choice(given.get("key")) : null,
                 null);
     }

@@ -5,14 +5,17 @@ import static almanac.engine.simulation.Scene.TABLE;
 import almanac.engine.Engine;
 import almanac.engine.Tables;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.Role;
+import almanac.engine.history.Activity;
 import almanac.engine.history.Reads;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.Keys;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +34,7 @@ final class TwinReads {
             this::earlierRows,
             this::pagedRows,
             this::clashes,
+            this::clashCount,
             this::marks,
             this::commits,
             this::changes);
@@ -61,7 +65,8 @@ final class TwinReads {
                         table.table().version(),
                         table.table().schema(),
                         table.oldestVersion(),
-                        table.settings().policy()));
+                        table.settings().policy(),
+                        table.table().deliveries().source()));
         if (described != null) {
             version = described.table().version();
             tenure = described.table().lineage().tenure();
@@ -142,6 +147,21 @@ final class TwinReads {
 
     private void clashes() {
         heldEdits(true);
+    }
+
+    private void clashCount() {
+        read(
+                "count of clashes",
+                engine -> {
+                    Table table = engine.tables().describe(TABLE).table();
+                    Long count = Activity.of(engine.node(), engine.budget(), TABLE, table)
+                            .clashes();
+                    if (count == null) {
+                        throw ErrorCode.UNAVAILABLE.because("The clashes can't be counted now.");
+                    }
+                    return count;
+                },
+                count -> count);
     }
 
     private void heldEdits(boolean onlyClashes) {

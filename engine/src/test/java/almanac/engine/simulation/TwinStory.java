@@ -298,6 +298,8 @@ final class TwinStory {
                 + option(0.07, "overwrite_edits=true")
                 + option(0.07, "dry_run=true")
                 + option(0.6, "duplicates=" + dice.oneOf("first", "last"))
+                + option(0.2, "source=" + dice.oneOf("a", "b"))
+                + option(0.07, "if_source=" + dice.oneOf("", "a", "b"))
                 + option(0.05, "create=false");
     }
 

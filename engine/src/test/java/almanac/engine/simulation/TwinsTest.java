@@ -8,6 +8,7 @@ import almanac.reference.Seeds;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -41,7 +42,9 @@ class TwinsTest {
     void differenceThatShowsIsCaught() {
         Difference showing = Difference.inSettings("the file wins", (setup, _) -> setup.onClash = Terms.OnClash.FILE);
 
-        assertThatThrownBy(() -> compare(0, List.of(showing))).hasMessageContaining("The twins differ");
+        // Not every history has a clash.
+        assertThatThrownBy(() -> LongStream.range(0, 4).forEach(seed -> compare(seed, List.of(showing))))
+                .hasMessageContaining("The twins differ");
     }
 
     private void compare(long seed, List<Difference> differences) {

@@ -174,7 +174,7 @@ public record Base(
                 Live.empty(columns),
                 past,
                 oldestFrom(atVersion),
-                lineage.began(tenureAt(atVersion)));
+                lineage.began(tenureAt(atVersion)).with(Deliveries.NONE));
     }
 
     /**
@@ -217,6 +217,10 @@ public record Base(
 
     public Base with(Lineage next) {
         return new Base(version, replacedAt, content, past, oldestVersion, next);
+    }
+
+    public Base with(Deliveries next) {
+        return with(lineage.with(next));
     }
 
     /** For a copy that is only read. It names no trail, and keeps no versions. */

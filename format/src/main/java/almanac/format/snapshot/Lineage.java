@@ -18,17 +18,32 @@ import java.util.function.UnaryOperator;
  * @param kept newest first. Some may have expired
  */
 public record Lineage(
-        long restoredAt, long wholeAt, long purges, long purgedAt, Tenure tenure, Trail trail, List<Kept> kept) {
+        long restoredAt,
+        long wholeAt,
+        long purges,
+        long purgedAt,
+        Tenure tenure,
+        Trail trail,
+        List<Kept> kept,
+        Deliveries deliveries) {
     /** Of a base that tells nothing of it. No upload from before that base can be committed onto it. */
     static Lineage unknown(long version, long replacedAt, Base.Content content) {
         List<Rename> renames = content instanceof Base.Live live ? live.renames() : List.of();
         return new Lineage(
-                replacedAt, replacedAt, 0, 0, Tenure.at(version, renames, 0), new Trail(List.of(), 0, 0), List.of());
+                replacedAt,
+                replacedAt,
+                0,
+                0,
+                Tenure.at(version, renames, 0),
+                new Trail(List.of(), 0, 0),
+                List.of(),
+                Deliveries.NONE);
     }
 
     /** After the making of a table. */
     public Lineage began(Tenure next) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept);
+        return new Lineage(
+                restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept, deliveries);
     }
 
     /** After a replace that is no repeat. */
@@ -38,11 +53,13 @@ public record Lineage(
 
     /** After a restore, an undo or a drop. */
     public Lineage restored(Tenure next) {
-        return new Lineage(next.version(), next.version(), purges, purgedAt, tenure, trail, kept).began(next);
+        return new Lineage(next.version(), next.version(), purges, purgedAt, tenure, trail, kept, deliveries)
+                .began(next);
     }
 
     public Lineage repeated(long version, List<Run> traces) {
-        return new Lineage(restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept);
+        return new Lineage(
+                restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept, deliveries);
     }
 
     public Lineage merged(long version, List<Run> traces) {
@@ -50,7 +67,8 @@ public record Lineage(
     }
 
     public Lineage purged(long version) {
-        return new Lineage(restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of());
+        return new Lineage(
+                restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of(), deliveries);
     }
 
     /** Those that ended at a revision or later. */
@@ -59,11 +77,15 @@ public record Lineage(
     }
 
     public Lineage keeping(List<Kept> versions) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions);
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions, deliveries);
+    }
+
+    public Lineage with(Deliveries next) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next);
     }
 
     Lineage with(Trail next) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept);
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept, deliveries);
     }
 
     Lineage move(UnaryOperator<FileRef> move) {
@@ -74,7 +96,7 @@ public record Lineage(
     void encode(Encoder out) {
         tenure.encode(out.number(restoredAt).number(wholeAt).number(purges).number(purgedAt));
         trail.encode(out);
-        out.list(kept, Kept::encode);
+        deliveries.encode(out.list(kept, Kept::encode));
     }
 
     static Lineage decode(Decoder in) {
@@ -85,6 +107,7 @@ public record Lineage(
                 in.number(),
                 Tenure.decode(in),
                 Trail.decode(in),
-                in.list(Kept::decode));
+                in.list(Kept::decode),
+                Deliveries.decode(in));
     }
 }

@@ -9,6 +9,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A snapshot together with its base. */
 public record Table(Snapshot snapshot, Base base) {
@@ -42,6 +43,16 @@ public record Table(Snapshot snapshot, Base base) {
 
     public Lineage lineage() {
         return base.lineage();
+    }
+
+    /** A dropped table keeps its own only for a restore. */
+    public Deliveries deliveries() {
+        return exists() ? lineage().deliveries() : Deliveries.NONE;
+    }
+
+    /** The same version, with its base to be stored anew. */
+    public Table with(Base same) {
+        return new Table(snapshot.move(same.encode(), UnaryOperator.identity(), UnaryOperator.identity()), same);
     }
 
     /** Of a put or a clear after this version, the key's entry or its trace tells. */

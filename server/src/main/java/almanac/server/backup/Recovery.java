@@ -244,7 +244,8 @@ public final class Recovery {
         Base base = table.base();
         // A name that never was a table has only outcomes, and makes its jump with its first commit.
         if (saved.version() > 0) {
-            base = new Base(version, version, base.content(), List.of(), version);
+            base = new Base(version, version, base.content(), List.of(), version)
+                    .with(base.lineage().deliveries());
             Commit commit = new Commit(
                     Commit.Kind.RECOVER, version, System.currentTimeMillis(), List.of(), 0, 0, Commit.NO_CHANGE);
             saved = new Snapshot(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ record Reply(int status, String contentType, Map<String, String> headers, byte[]
         Map<String, Object> error = fields("code", problem.code().code(), "message", problem.message());
         error.putAll(problem.details());
         return error;
+    }
+
+    /** Null for 0, which stands for never. */
+    static @Nullable String time(long millis) {
+        return millis == 0 ? null : Instant.ofEpochMilli(millis).toString();
     }
 
     /** A JSON object, from names and values in turn. It keeps their order, and nulls. */

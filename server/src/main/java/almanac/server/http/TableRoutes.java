@@ -4,15 +4,19 @@ import static almanac.server.http.Reply.fields;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
+import almanac.engine.Tables;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
+import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
+import almanac.engine.history.Activity;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.rule.Terms;
+import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import io.vertx.core.http.HttpMethod;
@@ -23,9 +27,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Making, describing, configuring, listing, dropping and purging tables. */
 final class TableRoutes {
+    private record Described(Tables.Description description, Activity activity) {}
+
     private final Engine engine;
 
     TableRoutes(Engine engine) {
@@ -66,7 +74,12 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> describe(Exchange exchange) {
         TableName table = exchange.table();
-        return exchange.run(() -> engine.tables().describe(table, exchange.charge()), found -> {
+        Supplier<Described> describe = () -> {
+            Tables.Description found = engine.tables().describe(table, exchange.charge());
+            return new Described(found, Activity.of(engine.node(), engine.budget(), table, found.table()));
+        };
+        return exchange.run(describe, described -> {
+            Tables.Description found = described.description();
             Map<String, Object> reply = shape(found.table());
             reply.put("rows", found.rows());
             reply.put("oldest_version", found.oldestVersion());
@@ -88,12 +101,11 @@ final class TableRoutes {
                                     tenure.created()));
             reply.put("replaced_at", found.table().base().replacedAt());
             long uploaded = found.table().base().uploadedMillis();
-            reply.put(
-                    "last_upload",
-                    uploaded == 0 ? null : Instant.ofEpochMilli(uploaded).toString());
+            reply.put("last_upload", Reply.time(uploaded));
             reply.put(
                     "last_upload_age_seconds",
                     uploaded == 0 ? null : Math.max(0, System.currentTimeMillis() - uploaded) / 1000);
+            putActivity(described.activity(), reply);
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
             reply.put("settings_tag", found.settings().tag());
@@ -149,7 +161,7 @@ final class TableRoutes {
                     engine.tenants().require(tenant);
                     return dropped
                             ? engine.tables().listDropped(tenant, cursor, limit)
-                            : engine.tables().list(tenant, cursor, limit);
+                            : withActivity(tenant, engine.tables().list(tenant, cursor, limit));
                 },
                 page -> exchange.page("tables", page, listed -> listed));
     }
@@ -164,6 +176,34 @@ final class TableRoutes {
             reply.put("copies", found.copies());
             return Reply.json(reply);
         });
+    }
+
+    private Page<Map<String, Object>> withActivity(String tenant, Page<Tables.Listed> page) {
+        Map<String, Activity> activity = Activity.of(
+                engine.node(),
+                engine.budget(),
+                tenant,
+                page.items().stream().map(Tables.Listed::name).toList());
+        return new Page<>(
+                page.items().stream()
+                        .map(listed -> putActivity(
+                                activity.get(listed.name()),
+                                fields("name", listed.name(), "version", listed.version())))
+                        .toList(),
+                page.next());
+    }
+
+    private static Map<String, Object> putActivity(@Nullable Activity activity, Map<String, Object> reply) {
+        if (activity != null) {
+            Deliveries deliveries = activity.deliveries();
+            reply.put("bytes", activity.bytes());
+            reply.put("clashes", activity.clashes());
+            reply.put("last_replace", Reply.time(deliveries.replacedMillis()));
+            reply.put("last_refusal", Reply.time(deliveries.refusedMillis()));
+            reply.put("last_read", Reply.time(activity.readMillis()));
+            reply.put("source", deliveries.source().isEmpty() ? null : deliveries.source());
+        }
+        return reply;
     }
 
     private static Map<String, Object> shape(Table table) {

@@ -10,6 +10,8 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Preview;
+import almanac.engine.tenant.Tokens;
+import almanac.engine.upload.UploadList;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.UploadStatus;
 import almanac.format.cells.Row;
@@ -87,13 +89,30 @@ final class UploadReplies {
                         status.work().filesDone(),
                         "files",
                         status.work().files()));
-        Outcome.Ended end = status.end();
+        return Reply.json(withEnd(reply, status.end()));
+    }
+
+    static Reply list(List<UploadList.Listed> uploads, Tokens tokens) {
+        return Reply.json(fields(
+                "uploads",
+                uploads.stream()
+                        .map(each -> withEnd(
+                                fields(
+                                        "upload", Ids.text(each.upload()),
+                                        "state", each.state().name().toLowerCase(Locale.ROOT),
+                                        "time", Reply.time(each.millis()),
+                                        "token_name", tokens.nameOf(each.token())),
+                                each.end()))
+                        .toList()));
+    }
+
+    private static Map<String, Object> withEnd(Map<String, Object> reply, Outcome.@Nullable Ended end) {
         if (end != null && end.result() != null) {
             reply.put("result", result(end.result()));
         } else if (end != null && end.problem() != null) {
             reply.put("error", Reply.errorFields(end.problem()));
         }
-        return Reply.json(reply);
+        return reply;
     }
 
     /** An abort that came too late must not read as a success. */

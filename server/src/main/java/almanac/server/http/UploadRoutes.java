@@ -19,6 +19,7 @@ import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.upload.LastFiles;
+import almanac.engine.upload.UploadList;
 import almanac.format.rule.Terms;
 import almanac.readers.options.CsvOptions;
 import almanac.readers.options.Fields;
@@ -51,6 +52,8 @@ final class UploadRoutes {
         "on_clash",
         "allow_shrink",
         "expect_rows",
+        "source",
+        "if_source",
         "rename",
         "delete_column",
         "format",
@@ -94,6 +97,7 @@ final class UploadRoutes {
                                 .taking(optionsAnd("same_as")),
                         Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
                                 .taking(optionsAnd("as_edits", "mode")),
+                        Route.of(HttpMethod.GET, Route.TABLE + "/uploads", Route.Guard.READ, this::list),
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart)
                                 .atAnyBuilder(),
                         Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
@@ -220,6 +224,13 @@ final class UploadRoutes {
         });
     }
 
+    private CompletableFuture<Reply> list(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.run(
+                () -> UploadList.of(engine.node(), table, exchange.charge()),
+                uploads -> UploadReplies.list(uploads, engine.tokens()));
+    }
+
     private CompletableFuture<Reply> status(Exchange exchange) {
         TableName table = exchange.table();
         long upload = id(exchange);
@@ -319,7 +330,9 @@ final class UploadRoutes {
                 given.number("expect_rows"),
                 given.repeated("rename"),
                 merges ? RuleOptions.Mode.MERGE : asEdits ? RuleOptions.Mode.EDITS : null,
-                given.text("delete_column"));
+                given.text("delete_column"),
+                given.text("source"),
+                given.text("if_source"));
         return rule.equals(RuleOptions.UNSTATED) ? null : rule;
     }
 
