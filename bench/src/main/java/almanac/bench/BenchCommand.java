@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             StormBenchmark.class,
             FailoverBenchmark.class,
             RestartBenchmark.class,
+            CapacityBenchmark.class,
             CsvCommand.class
         })
 public final class BenchCommand {

@@ -1,6 +1,7 @@
 package almanac.bench;
 
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
 /** One thread's share of the lookups: half ask for one key, a quarter for 10 and a quarter for 100. */
@@ -13,8 +14,16 @@ final class LookupTraffic {
     private final Timings timings;
     private final RandomGenerator random;
     private final LongAdder inFlight;
+    private final ToIntFunction<RandomGenerator> tables;
 
-    LookupTraffic(Run run, Reader reader, Timings timings, RandomGenerator random, LongAdder inFlight) {
+    LookupTraffic(
+            Run run,
+            Reader reader,
+            Timings timings,
+            RandomGenerator random,
+            LongAdder inFlight,
+            ToIntFunction<RandomGenerator> tables) {
+        this.tables = tables;
         this.run = run;
         this.reader = reader;
         this.timings = timings;
@@ -24,7 +33,7 @@ final class LookupTraffic {
 
     void send(long dueNanos) {
         timings.recordSince(Series.LATENESS, dueNanos);
-        int table = run.dataset.popularTable(random);
+        int table = tables.applyAsInt(random);
         int[] keys = new int[SIZES[random.nextInt(SIZES.length)]];
         for (int i = 0; i < keys.length; i++) {
             keys[i] = run.dataset.keyToLookUp(table, random);

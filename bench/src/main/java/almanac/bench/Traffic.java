@@ -32,7 +32,8 @@ final class Traffic {
         for (int thread = 0; thread < lookupThreads; thread++) {
             EventLoop loop = loop(run, "lookups");
             Reader reader = run.reader(loop, load.protocol(), load.connections);
-            LookupTraffic lookups = new LookupTraffic(run, reader, timings, seeds.split(), inFlight);
+            LookupTraffic lookups =
+                    new LookupTraffic(run, reader, timings, seeds.split(), inFlight, run.dataset::popularTable);
             double perSecond = load.keys / LookupTraffic.MEAN_KEYS / lookupThreads;
             schedules.add(Schedule.start(loop, perSecond, seeds.split(), lookups::send));
         }

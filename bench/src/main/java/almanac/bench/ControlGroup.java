@@ -1,0 +1,81 @@
+package almanac.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Limits one process's memory, with its page cache, and its disk. The groups lie below this process's own, whose limits
+ * still hold. It needs root and the first version of cgroups.
+ */
+final class ControlGroup implements AutoCloseable {
+    private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
+
+    private final Path memory;
+    private final Path disk;
+
+    ControlGroup() throws IOException {
+        memory = create("memory");
+        disk = create("blkio");
+    }
+
+    /** The command, started within the groups. */
+    List<String> around(List<String> command) {
+        List<String> all = new ArrayList<>(List.of(
+                "sh",
+                "-ec",
+                "echo $$ > \"$1/cgroup.procs\"; echo $$ > \"$2/cgroup.procs\"; shift 2; exec \"$@\"",
+                "sh",
+                memory.toString(),
+                disk.toString()));
+        all.addAll(command);
+        return all;
+    }
+
+    /** Negative for no limit. */
+    void limitMemory(long bytes) throws IOException {
+        Files.writeString(memory.resolve("memory.limit_in_bytes"), Long.toString(bytes));
+    }
+
+    /** On the disk that holds a file. 0 is no limit. */
+    void limitReads(Path file, int perSecond) throws IOException {
+        long number = (Long) Files.getAttribute(file, "unix:dev");
+        Path device = Path.of("/sys/dev/block", (number >> 8 & 0xfff) + ":" + (number & 0xff | number >> 12 & 0xfff00));
+        Path whole = Files.exists(device.resolve("partition")) ? device.resolve("..") : device;
+        Files.writeString(
+                disk.resolve("blkio.throttle.read_iops_device"),
+                Files.readAllLines(whole.resolve("dev")).getFirst() + " " + perSecond);
+    }
+
+    /** All that its processes have read from disks. */
+    long reads() throws IOException {
+        return Files.readAllLines(disk.resolve("blkio.throttle.io_serviced")).stream()
+                .filter(line -> line.contains(" Read "))
+                .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
+    /** Its processes must have ended. */
+    @Override
+    public void close() throws IOException {
+        Files.delete(memory);
+        Files.delete(disk);
+    }
+
+    private static Path create(String controller) throws IOException {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/cgroup"))) {
+            Path own = lines.map(line -> line.split(":", 3))
+                    .filter(fields -> fields[1].equals(controller))
+                    .map(fields -> Path.of(MOUNTS.resolve(controller) + fields[2]))
+                    .filter(Files::isWritable)
+                    .findFirst()
+                    .orElseThrow(() -> new BenchException(
+                            "this needs root, and the " + controller + " controller of cgroups version 1"));
+            return Files.createDirectory(
+                    own.resolve("almanac-bench-" + ProcessHandle.current().pid()));
+        }
+    }
+}
