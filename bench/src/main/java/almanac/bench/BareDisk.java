@@ -1,11 +1,11 @@
 package almanac.bench;
 
-import java.nio.file.Files;
 import almanac.server.disk.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +21,8 @@ final class BareDisk {
     private static final int THREADS = 32;
     private static final int[] READS = {1, 1, 8, 80};
     private static final int LOOKUPS = 1000;
-    private static final ThreadLocal<ByteBuffer> BLOCK = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(BLOCK_BYTES));
+    private static final ThreadLocal<ByteBuffer> BLOCK =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BLOCK_BYTES));
 
     private BareDisk() {}
 
@@ -54,9 +54,7 @@ final class BareDisk {
 
     private static void read(FileChannel file, long blocks) {
         try {
-            file.read(
-                    BLOCK.get().clear(),
-                    ThreadLocalRandom.current().nextLong(blocks) * BLOCK_BYTES);
+            file.read(BLOCK.get().clear(), ThreadLocalRandom.current().nextLong(blocks) * BLOCK_BYTES);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -7,10 +7,8 @@ import almanac.server.config.NodeConfig;
 import almanac.server.node.NodeFolder;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +20,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -227,6 +224,8 @@ final class CapacityBenchmark extends Benchmark {
         }
 
         void play() throws IOException, InterruptedException {
+            // The kernel counts reads only on a disk that has had a limit.
+            group.limitReads(folder, 0);
             Timings.Summary bare = BareDisk.time(folder);
             report.line("bare disk", "p50 %.2f, p99 %.2f ms", bare.p50(), bare.p99());
             report.figure("bare_disk_p99_ms", bare.p99());
@@ -331,6 +330,7 @@ final class CapacityBenchmark extends Benchmark {
 
         /** Prints the latencies while the work runs. */
         private void time(String name, Work work) throws IOException, InterruptedException {
+            Metrics.Sample before = run.metrics.of(Role.SERVE);
             hotTimes.reset();
             coldTimes.reset();
             long reads = group.reads();
@@ -350,14 +350,16 @@ final class CapacityBenchmark extends Benchmark {
                 throw BenchException.from(e.getCause() == null ? e : e.getCause());
             }
             Metrics.Sample node = run.metrics.of(Role.SERVE);
+            double hits = node.mostSince(before, "almanac_serve_row_cache_hits");
             report.line(
                     name,
-                    "hot %s; cold %s; sent late by p99 %.2f; %,.0f reads/s; %,.0f MB held",
+                    "hot %s; cold %s; sent late by p99 %.2f; %,.0f reads/s; %,.0f MB held; %.0f%% of rows cached",
                     describe(name + "_hot", hotTimes),
                     describe(name + "_cold", coldTimes),
                     hotTimes.total(Series.LATENESS).p99(),
                     (group.reads() - reads) / hotTimes.seconds(),
-                    node.most("almanac_serve_held_bytes") / MEGABYTE);
+                    node.most("almanac_serve_held_bytes") / MEGABYTE,
+                    100 * hits / Math.max(1, hits + node.mostSince(before, "almanac_serve_row_cache_misses")));
             report.errors("in " + name, run.model.findings);
         }
 

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +15,7 @@ import java.util.stream.Stream;
  */
 final class ControlGroup implements AutoCloseable {
     private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
+    private static final int EXIT_LOOKS = 600;
 
     private final Path memory;
     private final Path disk;
@@ -58,9 +61,15 @@ final class ControlGroup implements AutoCloseable {
                 .sum();
     }
 
-    /** Its processes must have ended. */
+    /** Its processes must have been killed. One with much memory takes a while to go. */
     @Override
     public void close() throws IOException {
+        for (int look = 0;
+                look < EXIT_LOOKS
+                        && !Files.readAllLines(memory.resolve("tasks")).isEmpty();
+                look++) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
         Files.delete(memory);
         Files.delete(disk);
     }

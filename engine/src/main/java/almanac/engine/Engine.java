@@ -31,6 +31,7 @@ import almanac.engine.rebase.RebaseHost;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.Residences;
 import almanac.engine.storage.RowSetHost;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Rates;
@@ -80,6 +81,7 @@ public final class Engine {
     private final Fitness fitness;
     private final WritesInHand writesInHand;
     private final MappedFiles disk;
+    private final Residences residences;
     private final OpenRowSets rowSets;
     private final AtomicInteger callsInHand = new AtomicInteger();
     private volatile boolean leaving;
@@ -88,13 +90,15 @@ public final class Engine {
     public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk) {
         this.node = node;
         this.disk = disk;
+        residences = new Residences(node.scheduler(), disk.memory());
         OpenFiles openFiles = new OpenFiles(
                 node.scheduler(),
                 node.files(),
                 disk,
+                residences,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
-        rowSets = new OpenRowSets(node.scheduler(), disk, node.store(), set -> reloadCopiesWith(Set.of(), set));
+        rowSets = new OpenRowSets(node.scheduler(), disk, residences, node.store(), set -> reloadCopiesWith(Set.of(), set));
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);
@@ -140,7 +144,7 @@ public final class Engine {
                 new LateRoutes(node.id(), node.holders(), node.members()::isLive, scheduler::random),
                 new CopyRanges(scheduler, node.workspace(), openFiles),
                 new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets));
-        return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, files);
+        return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, residences, files);
     }
 
     private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {
@@ -177,6 +181,7 @@ public final class Engine {
                 rebaseHost.start();
             }
             if (copies != null || builder != null) {
+                residences.start();
                 rowSets.start();
                 new RowSetHost(
                                 node.scheduler(),

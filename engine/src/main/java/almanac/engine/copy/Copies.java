@@ -14,6 +14,7 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Residence;
+import almanac.engine.storage.Residences;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.FileRef;
@@ -59,10 +60,21 @@ public final class Copies {
     private final AwaitedVersions awaited;
     private final Readiness readiness;
     private final StagedFiles staged;
+    private final Residences residences;
+    private final HotFiles hot;
+    private final CachedRows cached;
     private final NavigableSet<TableName> failedReads =
             new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
 
-    public Copies(String self, Settings settings, Catalog catalog, Holders holders, MappedFiles disk, CopyFiles files) {
+    public Copies(
+            String self,
+            Settings settings,
+            Catalog catalog,
+            Holders holders,
+            MappedFiles disk,
+            Residences residences,
+            CopyFiles files) {
+        this.residences = residences;
         this.self = self;
         this.settings = settings;
         this.scheduler = files.scheduler();
@@ -71,8 +83,10 @@ public final class Copies {
         this.files = files;
         this.freshness = new Freshness(scheduler, catalog);
         this.awaited = new AwaitedVersions(scheduler);
+        this.hot = new HotFiles(scheduler, disk.memory(), copies.all(), 4 * settings.cacheBytes());
+        this.cached = new CachedRows(disk.memory().rows());
         Loads loads = new Loads(
-                files, freshness, awaited, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
+                files, freshness, awaited, hot, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
         this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads);
         this.reshares = new Reshares(catalog, copies, files, follower);
         this.readiness = new Readiness(disk);
@@ -91,6 +105,7 @@ public final class Copies {
         calls.answer(Traffic.Ask.class, traffic::answer);
         calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start();
+        hot.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
     }
@@ -122,7 +137,20 @@ public final class Copies {
     }
 
     public long bytesIn(Residence.Place place) {
-        return files.sets().residences().bytesIn(place);
+        return scheduler.computed(() -> copies.all().stream()
+                .flatMap(copy -> copy.parts().stream())
+                .filter(part -> part.files().place() == place)
+                .mapToLong(part -> part.files().bytes())
+                .sum());
+    }
+
+    public CachedRows cachedRows() {
+        return cached;
+    }
+
+    /** Whether a read of a copy may have to wait for the disk. Any thread. */
+    public boolean isOnDisk(Copy copy) {
+        return !residences.areAllCached() && copy.isOnDisk();
     }
 
     public int count() {

@@ -7,24 +7,27 @@ import almanac.engine.storage.Residence;
 import almanac.engine.task.Signal;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.view.TableView;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One table on one serving node. Tasks write it; lookups on any thread read its volatile fields. */
 public final class Copy {
+    /** @param layerBytes of all the files among which each key needs one */
+    record Part(Residence files, long layerBytes, boolean isBase) {}
+
     static final long CURRENT = Long.MAX_VALUE;
 
     public final TableName name;
     final Signal published = new Signal();
     public final Warmth warmth = new Warmth();
 
-    private CopyState state = CopyState.EMPTY;
+    private volatile CopyState state = CopyState.EMPTY;
 
     /** That of a loaded state, kept here too so that a lookup follows one reference less. */
     private volatile @Nullable TableView view;
 
-    /** Of its view's rows, if it has row files. */
-    private volatile @Nullable Residence residence;
+    final Heat heat = new Heat();
 
     /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
     volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
@@ -73,28 +76,31 @@ public final class Copy {
         return view;
     }
 
-    /** Whether its rows are known not to be in memory. Any thread. */
-    public boolean isOnDisk() {
-        Residence rows = residence;
-        return rows != null && rows.isOnDisk();
+    /** Whether any of its files is known not to be in memory. Any thread. */
+    boolean isOnDisk() {
+        for (Part part : parts()) {
+            if (part.files().isOnDisk()) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Any thread. */
+    /** For each lookup. Any thread. */
     public void countKeys(int keys) {
         keysLookedUp += keys;
         wasRead = true;
-        Residence rows = residence;
-        if (rows != null) {
-            rows.countKeys(keys);
-        }
+        heat.lookups++;
     }
 
-    void moveTo(@Nullable Residence next) {
-        Residence former = residence;
-        if (former != null && next != null) {
-            next.succeed(former);
-        }
-        residence = next;
+    /** Any thread. */
+    List<Part> parts() {
+        return state instanceof CopyState.Loaded loaded ? loaded.parts() : List.of();
+    }
+
+    /** Null unless it may answer. Any thread. */
+    CopyState.@Nullable Loaded loaded() {
+        return state instanceof CopyState.Loaded loaded ? loaded : null;
     }
 
     CopyState state() {
@@ -140,7 +146,6 @@ public final class Copy {
     }
 
     void empty() {
-        residence = null;
         become(CopyState.EMPTY);
     }
 

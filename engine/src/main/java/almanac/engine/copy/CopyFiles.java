@@ -4,12 +4,19 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.Residence;
 import almanac.engine.storage.StoredFiles;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
+import almanac.format.view.TableView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node's copies get their files from, and how they let go of them. Tasks only. */
@@ -42,6 +49,23 @@ public record CopyFiles(
                 sets.release(rows);
             }
         }
+    }
+
+    List<Copy.Part> partsOf(TableView view) {
+        List<Copy.Part> parts = new ArrayList<>();
+        for (OpenLayer layer : view.layers()) {
+            for (KeyedFile file : layer.files()) {
+                if (file.pages() instanceof Residence own) {
+                    parts.add(new Copy.Part(own, own.bytes() * layer.files().length, layer.kind() == Layer.Kind.BASE));
+                }
+            }
+        }
+        IndexedRows rows = view.rows();
+        if (rows != null) {
+            Stream.of(sets.residenceOfIndex(rows), sets.residenceOf(rows))
+                    .forEach(own -> parts.add(new Copy.Part(own, Math.max(1, own.bytes()), true)));
+        }
+        return List.copyOf(parts);
     }
 
     /** Lets go of what a copy had before, and doesn't need for the snapshot that it has now. */

@@ -6,6 +6,7 @@ import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
 import almanac.format.view.TableView;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,16 @@ sealed interface CopyState {
      * It answers from one snapshot, and has acquired that one's keyed files and its view's rows.
      *
      * @param generation of the pointer that names the snapshot
+     * @param parts those of its files that aren't on the heap. The data files of its upload come last
      * @param heapBytes what its base and its files take of the node's share of the heap
      */
-    record Loaded(long generation, TableView view, HeldBase base, Map<FileRef, KeyedFile> files, long heapBytes)
+    record Loaded(
+            long generation,
+            TableView view,
+            HeldBase base,
+            Map<FileRef, KeyedFile> files,
+            List<Copy.Part> parts,
+            long heapBytes)
             implements CopyState {
         boolean hasAnyOf(Set<FileRef> keyed, RowSet rows) {
             IndexedRows own = view.rows();

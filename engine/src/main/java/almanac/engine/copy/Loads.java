@@ -24,14 +24,16 @@ final class Loads {
     private final CopyFiles files;
     private final Freshness freshness;
     private final AwaitedVersions awaited;
+    private final HotFiles hot;
     private final Damage damage;
     private final Permits firstLoads;
 
-    Loads(CopyFiles files, Freshness freshness, AwaitedVersions awaited, Damage damage, long cacheBytes) {
+    Loads(CopyFiles files, Freshness freshness, AwaitedVersions awaited, HotFiles hot, Damage damage, long cacheBytes) {
         this.scheduler = files.scheduler();
         this.files = files;
         this.freshness = freshness;
         this.awaited = awaited;
+        this.hot = hot;
         this.damage = damage;
         this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
     }
@@ -57,7 +59,7 @@ final class Loads {
     }
 
     PropagationWorkflow begin(Copy copy) {
-        return new PropagationWorkflow(files, copy, requireNonNull(copy.wanted), freshness.mirrorAsOfMillis());
+        return new PropagationWorkflow(files, hot, copy, requireNonNull(copy.wanted), freshness.mirrorAsOfMillis());
     }
 
     private boolean attempt(Copy copy) {

@@ -51,6 +51,7 @@ final class PropagationWorkflow {
     private final Scheduler scheduler;
     private final OpenFiles openFiles;
     private final OpenRowSets sets;
+    private final HotFiles hot;
     private final Copy copy;
     private final Pointer target;
     private final long generation;
@@ -68,7 +69,8 @@ final class PropagationWorkflow {
     private record Plan(Table table, byte @Nullable [] baseBytes) {}
 
     /** The target was the table's pointer at {@code asOfMillis} or later. */
-    PropagationWorkflow(CopyFiles from, Copy copy, Versioned<Pointer> target, long asOfMillis) {
+    PropagationWorkflow(CopyFiles from, HotFiles hot, Copy copy, Versioned<Pointer> target, long asOfMillis) {
+        this.hot = hot;
         this.from = from;
         this.scheduler = from.scheduler();
         this.openFiles = from.keyed();
@@ -140,9 +142,6 @@ final class PropagationWorkflow {
         }
         copy.step = Step.APPLY;
         TableView view = from.ranges().complete(apply(table, base, layers, files, rows), copy.view());
-        if (bringsRows || rows == null) {
-            copy.moveTo(rows == null ? null : sets.residenceOf(rows));
-        }
         if (heldRows != null && !isSameSet) {
             from.share().keepForLaggards(copy.name, heldRows, generation);
         }
@@ -237,12 +236,14 @@ final class PropagationWorkflow {
     }
 
     private void publish(HeldBase base, TableView view, Map<FileRef, KeyedFile> files) {
+        List<Copy.Part> parts = from.partsOf(view);
+        hot.prepare(copy, parts);
         RangeFilter ranges = view.ranges();
         long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
         for (KeyedFile file : files.values()) {
-            heapBytes += file.bytes().isNative() ? 0 : file.bytes().byteSize();
+            heapBytes += file.pages() != null ? 0 : file.bytes().byteSize();
         }
-        CopyState.Loaded next = new CopyState.Loaded(generation, view, base, Map.copyOf(files), heapBytes);
+        CopyState.Loaded next = new CopyState.Loaded(generation, view, base, Map.copyOf(files), parts, heapBytes);
         copy.publish(next);
         from.moveOn(held, next);
         copy.currentAsOfMillis = asOfMillis;

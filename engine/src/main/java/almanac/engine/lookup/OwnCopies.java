@@ -1,5 +1,6 @@
 package almanac.engine.lookup;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
@@ -57,14 +58,14 @@ final class OwnCopies {
     /** Of a whole view. Null if the rows hold more than {@code mostBytes}, or aren't {@linkplain #ifAtHand at hand}. */
     @Nullable
     Answer light(Copy copy, TableView view, boolean stale, Keys keys, int mostBytes) {
-        Rows rows = ifAtHand(copy, view, keys, some -> view.find(some, mostBytes));
+        Rows rows = ifAtHand(copy, view, keys, (from, some) -> from.find(some, mostBytes));
         return rows == null ? null : answer(copy, view, stale, rows);
     }
 
     /** The same for a view that lacks shards, but the answer is empty if the rows hold too many bytes. Any thread. */
     @Nullable
     CompletableFuture<Optional<Answer>> gathered(Copy copy, TableView view, boolean stale, Keys keys, Charge charge) {
-        PartialLookup partial = ifAtHand(copy, view, keys, some -> view.begin(some, Limits.LIGHT_BYTES));
+        PartialLookup partial = ifAtHand(copy, view, keys, (from, some) -> from.begin(some, Limits.LIGHT_BYTES));
         return partial == null
                 ? null
                 : shards.finish(copy.name, view.hash().seed(), partial, Limits.LIGHT_BYTES, charge)
@@ -72,12 +73,15 @@ final class OwnCopies {
     }
 
     /** Reads a view on this thread. Null if the keys are many, a file can't be read, or the read might wait for the disk. */
-    <T> @Nullable T ifAtHand(Copy copy, TableView view, Keys keys, Function<Keys, @Nullable T> read) {
-        if (keys.count() > Lookups.LIGHT_KEYS || copy.isOnDisk()) {
+    <T> @Nullable T ifAtHand(Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
+        if (keys.count() > Lookups.LIGHT_KEYS) {
             return null;
         }
         try {
-            return view.isMapped() ? copy.warmth.findIfWarm(disk, keys, read) : read.apply(keys);
+            if (copies.isOnDisk(copy)) {
+                return copies.cachedRows().ifAllCached(copy, view, cached -> read.apply(cached, keys));
+            }
+            return view.isMapped() ? copy.warmth.findIfWarm(disk, keys, some -> read.apply(view, some)) : read.apply(view, keys);
         } catch (CorruptFileException | InternalError damage) {
             // The error is how Java reports a mapped page that can't be read.
             copies.reportDamage(copy, view);
@@ -89,17 +93,23 @@ final class OwnCopies {
     }
 
     /** Reads on a thread that may wait for the disk, in the tenant's turn. */
-    <T> @Nullable T elsewhere(TableName table, @Nullable Copy copy, Keys keys, Function<Keys, @Nullable T> read) {
-        return budget.inDiskTurn(table.tenant(), () -> fromDisk(copy, keys, read));
+    <T> @Nullable T elsewhere(TableName table, @Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
+        return budget.inDiskTurn(table.tenant(), () -> fromDisk(copy, view, keys, read));
     }
 
-    private <T> @Nullable T fromDisk(@Nullable Copy copy, Keys keys, Function<Keys, @Nullable T> read) {
-        return node.await(disk.readElsewhere(
-                () -> copy == null || copy.isOnDisk() ? read.apply(keys) : copy.warmth.find(disk, keys, read)));
+    private <T> @Nullable T fromDisk(@Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
+        return node.await(disk.readElsewhere(() -> {
+            if (copy == null) {
+                return read.apply(view, keys);
+            }
+            return copies.isOnDisk(copy)
+                    ? read.apply(copies.cachedRows().over(copy, view), keys)
+                    : copy.warmth.find(disk, keys, some -> read.apply(view, some));
+        }));
     }
 
     boolean isCold(Copy copy) {
-        return copy.isOnDisk() || copy.warmth.isCold(disk);
+        return copies.isOnDisk(copy) || copy.warmth.isCold(disk);
     }
 
     /** Waits for the version as needed. */
@@ -193,7 +203,7 @@ final class OwnCopies {
     private @Nullable Begun begin(Copy copy, long minVersion, Keys keys, int mostBytes) {
         boolean stale = copies.isStale(copy);
         TableView view = viewAt(copy, minVersion);
-        Found found = ifAtHand(copy, view, keys, some -> Found.in(view, some, mostBytes));
+        Found found = ifAtHand(copy, view, keys, (from, some) -> Found.in(from, some, mostBytes));
         if (found != null || !isCold(copy)) {
             return found == null ? null : new Begun(view, stale, found);
         }
@@ -205,7 +215,7 @@ final class OwnCopies {
                         (held, later, isStale) -> new Begun(
                                 later,
                                 isStale,
-                                requireNonNull(fromDisk(held, keys, some -> Found.in(later, some, mostBytes))))));
+                                requireNonNull(fromDisk(held, later, keys, (from, some) -> Found.in(from, some, mostBytes))))));
     }
 
     private @Nullable Rows finish(TableName table, TableView view, Found found, int mostBytes, Charge charge) {

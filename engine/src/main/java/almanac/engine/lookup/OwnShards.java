@@ -67,8 +67,10 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
             return null;
         }
         try {
-            Rows rows = own.ifAtHand(copy, view, call.keys(), keys -> find(held, view.hash(), keys, call));
-            copy.countKeys(rows == null ? 0 : rows.count());
+            Rows rows = own.ifAtHand(copy, view, call.keys(), (from, keys) -> find(from, keys, call));
+            if (rows != null) {
+ copy.countKeys(rows.count());
+}
             return rows;
         } catch (MissingShardException moving) {
             return null;
@@ -85,8 +87,14 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
             return ShardCall.cannot();
         }
         try {
-            Rows rows = own.elsewhere(call.table(), copy, call.keys(), keys -> find(held, hash, keys, call));
-            sets.residenceOf(held).countKeys(call.keys().count());
+            TableView present = copy == null ? null : copy.view();
+            TableView view = present != null && held.equals(present.rows())
+                    ? present
+                    : new TableView(0, UNREAD, hash, List.of(), held);
+            Rows rows = own.elsewhere(call.table(), copy, view, call.keys(), (from, keys) -> find(from, keys, call));
+            if (copy != null) {
+                copy.countKeys(call.keys().count());
+            }
             charge.add(rows == null ? 0 : 2L * rows.bytes().length);
             return ShardCall.reply(rows);
         } catch (CorruptFileException | CompletionException unreadable) {
@@ -98,7 +106,7 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
         }
     }
 
-    private static @Nullable Rows find(IndexedRows rows, KeyHash hash, Keys keys, ShardCall call) {
-        return new TableView(0, UNREAD, hash, List.of(), rows).lookup(keys, call.mostBytes());
+    private static @Nullable Rows find(TableView view, Keys keys, ShardCall call) {
+        return view.below(view.layers().size()).lookup(keys, call.mostBytes());
     }
 }

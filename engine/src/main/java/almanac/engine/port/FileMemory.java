@@ -6,14 +6,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The memory that a node has for its {@link MappedFiles}. Any thread. */
 public interface FileMemory {
-    /** Files in memory that the system can't take away. */
-    interface Held {
-        List<MemorySegment> files();
-
-        /** Reading them may throw {@link IllegalStateException} from now on. */
-        void release();
-    }
-
     /** Whether the mapped files are more than fit, so that any of their pages may be gone. */
     boolean isScarce();
 
@@ -26,11 +18,23 @@ public interface FileMemory {
     /** Reads files into the system's cache. */
     CompletableFuture<?> load(List<MemorySegment> files);
 
-    CompletableFuture<Held> hold(List<MemorySegment> files);
+    /**
+     * Moves files to memory that the system can't take away. They keep their addresses, so their readers notice nothing.
+     * Unless it fails, it is matched by one {@link #letGo}.
+     */
+    CompletableFuture<?> hold(List<MemorySegment> files);
 
-    /** Has the disk start on a stretch of a file, and doesn't wait. */
+    /** The files may have been released meanwhile. */
+    void letGo(List<MemorySegment> files);
+
+    /** Reads what was {@linkplain MappedFiles#spill spilled} back to the heap. */
+    CompletableFuture<byte[]> read(MemorySegment spilled);
+
+    /** As {@link almanac.format.keyed.Pages#request}. */
     void request(MemorySegment file, long offset, int length);
 
-    /** Waits for a stretch where no other thread has to. A page fault in Java code holds up the collector, and so all threads. */
+    /** As {@link almanac.format.keyed.Pages#await}. */
     void await(MemorySegment file, long offset, int length);
+
+    RowCache rows();
 }

@@ -1,5 +1,7 @@
 package almanac.engine.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
@@ -21,6 +23,8 @@ public final class OpenFiles {
     /** What it costs the heap to keep something on the disk. */
     private static final int SPILL_BYTES = 256;
 
+    private final Scheduler scheduler;
+    private final Residences residences;
     private final StoredFiles stored;
     private final MappedFiles disk;
 
@@ -35,13 +39,22 @@ public final class OpenFiles {
     private volatile long heldBytes;
 
     /** Files of {@code heapBytes} or more are mapped. Smaller ones spill to the disk once copies hold their share of the heap. */
-    public OpenFiles(Scheduler scheduler, StoredFiles stored, MappedFiles disk, int heapBytes, long heapShareBytes) {
+    public OpenFiles(
+            Scheduler scheduler,
+            StoredFiles stored,
+            MappedFiles disk,
+            Residences residences,
+            int heapBytes,
+            long heapShareBytes) {
+        this.scheduler = scheduler;
+        this.residences = residences;
         this.stored = stored;
         this.disk = disk;
         this.heapBytes = heapBytes;
         this.heapShareBytes = heapShareBytes;
-        this.open = new Shared<>(scheduler, (file, _) -> {
+        this.open = new Shared<>(scheduler, (file, keyed) -> {
             if (mapped.remove(file)) {
+                residences.remove((Residence) requireNonNull(keyed.pages()));
                 disk.release(file);
             }
         });
@@ -76,7 +89,7 @@ public final class OpenFiles {
     public CompletableFuture<KeyedFile> keep(byte[] bytes) {
         return fitsOnHeap(bytes.length)
                 ? CompletableFuture.completedFuture(KeyedFile.of(bytes))
-                : spill(bytes).thenApply(KeyedFile::new);
+                : spill(bytes).thenApply(slot -> residences.create().addSpilled(slot));
     }
 
     /** Loads that are under way aren't counted yet, so they may pass the share. Any thread. */
@@ -120,9 +133,16 @@ public final class OpenFiles {
 
     private CompletableFuture<KeyedFile> map(FileRef file, MappedFiles.Route route) {
         mapped.add(file);
-        return disk.open(file, route).whenComplete((_, failure) -> {
-            if (failure != null) {
+        return scheduler.spawn(() -> {
+            try {
+                Residence residence = residences.create();
+                KeyedFile keyed = residence.addKeyed(
+                        scheduler.await(disk.open(file, route)).bytes());
+                residences.add(residence);
+                return keyed;
+            } catch (RuntimeException | Error e) {
                 mapped.remove(file);
+                throw e;
             }
         });
     }

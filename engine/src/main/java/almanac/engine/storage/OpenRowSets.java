@@ -77,7 +77,7 @@ public final class OpenRowSets {
         }
     }
 
-    private record Open(IndexedRows rows, Residence residence) {}
+    private record Open(IndexedRows rows, Residence files, Residence index) {}
 
     private final Scheduler scheduler;
     private final MappedFiles disk;
@@ -100,11 +100,11 @@ public final class OpenRowSets {
     /**
      * @param onDamage has the users of a set that may be damaged let go of it
      */
-    public OpenRowSets(Scheduler scheduler, MappedFiles disk, ObjectStore store, Consumer<RowSet> onDamage) {
+    public OpenRowSets(Scheduler scheduler, MappedFiles disk, Residences residences, ObjectStore store, Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;
-        residences = new Residences(scheduler, disk.memory());
+        this.residences = residences;
         mapped = new OpenRowFiles(scheduler, disk, store);
         staged = new Shared<>(scheduler, (file, _) -> {
             mapped.release(file);
@@ -112,14 +112,14 @@ public final class OpenRowSets {
         indexed = new Shared<>(scheduler, (holding, open) -> {
             byId.computeIfPresent(
                     holding.set().id(), (_, all) -> all.remove(open.rows()) && all.isEmpty() ? null : all);
-            residences.remove(open.residence());
+            residences.remove(open.files());
+            residences.remove(open.index());
             indexNames(holding, open.rows().layout()).forEach(disk::release);
             holding.files().forEach(mapped::release);
         });
     }
 
     public void start() {
-        residences.start();
         Tasks.repeat(
                 scheduler,
                 "let go of row files",
@@ -184,11 +184,12 @@ public final class OpenRowSets {
 
     /** Of rows that the caller has acquired. */
     public Residence residenceOf(IndexedRows rows) {
-        return requireNonNull(indexed.peek(Holding.of(rows))).residence();
+        return requireNonNull(indexed.peek(Holding.of(rows))).files();
     }
 
-    public Residences residences() {
-        return residences;
+    /** The same for their index. */
+    public Residence residenceOfIndex(IndexedRows rows) {
+        return requireNonNull(indexed.peek(Holding.of(rows))).index();
     }
 
     public boolean isOpen(RowSet set, StripeSet stripes) {
@@ -232,7 +233,8 @@ public final class OpenRowSets {
                 files.put(file, map(new OpenRowFiles.Kept(file, holding.stripes()), hash, route)));
         List<OpenRowFiles.Kept> wanted = holding.files();
         try {
-            Residence residence = new Residence(disk.memory());
+            Residence residence = residences.create();
+            Residence ofIndex = residences.create();
             List<Source> mappings = awaitEach(
                     residence,
                     set.files().stream()
@@ -245,10 +247,11 @@ public final class OpenRowSets {
                         IntStream.range(0, wanted.size())
                                 .mapToObj(file -> wanted.get(file).over(mappings.get(file)))
                                 .toList()));
-                IndexedRows rows = index(unindexed, holding.stripes(), partners, residence);
+                IndexedRows rows = index(unindexed, holding.stripes(), partners, ofIndex);
+                residences.add(ofIndex);
                 residences.add(residence);
                 byId.computeIfAbsent(set.id(), _ -> new ArrayList<>()).add(rows);
-                return new Open(rows, residence);
+                return new Open(rows, residence, ofIndex);
             } catch (RuntimeException | Error e) {
                 // A damaged file that a staging holds open would fail every later try too.
                 wanted.forEach(staged::discard);
@@ -326,7 +329,6 @@ public final class OpenRowSets {
     }
 
     private CompletableFuture<MemorySegment> map(OpenRowFiles.Kept file, KeyHash hash, Route route) {
-        residences.noteNewFile();
         return mapped.acquire(file, hash, route);
     }
 
@@ -343,7 +345,9 @@ public final class OpenRowSets {
     }
 
     private List<Source> awaitEach(Residence residence, List<CompletableFuture<MemorySegment>> files) {
-        return files.stream().map(file -> residence.add(scheduler.await(file))).toList();
+        return files.stream()
+                .map(file -> residence.addRows(scheduler.await(file)))
+                .toList();
     }
 
     /** Waits for all, whether or not they succeed. */

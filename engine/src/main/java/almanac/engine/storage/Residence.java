@@ -1,15 +1,22 @@
 package almanac.engine.storage;
 
 import almanac.engine.port.FileMemory;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.keyed.Pages;
 import almanac.format.rows.Source;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Where one row set's files and index are read from. {@link Residences} moves them while any thread reads. */
-public final class Residence {
+/**
+ * Files that are in memory together or not at all: a row set's, its index, or one keyed file. Tasks move them while any thread
+ * reads.
+ */
+public final class Residence implements Pages {
     public enum Place {
         /** In the system's cache, which has room for all of the node's files. */
         CACHED,
@@ -19,82 +26,115 @@ public final class Residence {
     }
 
     private static final int PAGE_BYTES = 4096;
+    private static final int FEW_BYTES = 256 << 10;
+    private static final AtomicLong IDS = new AtomicLong();
+
+    /** No other has it. */
+    public final long id = IDS.incrementAndGet();
 
     private final FileMemory memory;
-    private final List<File> files = new ArrayList<>();
-    private volatile Place place;
-    private FileMemory.@Nullable Held held;
+    private final List<MemorySegment> files = new ArrayList<>(1);
     private long bytes;
 
-    /** The keys that were looked up lately. Any thread adds to it without a lock, so it is rough. */
-    long heat;
+    /** Null unless it is one file without a mapping of its own, which is held on the heap. */
+    private @Nullable KeyedFile spilled;
+
+    private volatile boolean held;
+
+    /** Whether all of it was read since memory was last scarce. */
+    volatile boolean cached = true;
 
     Residence(FileMemory memory) {
         this.memory = memory;
-        this.place = memory.isScarce() ? Place.ON_DISK : Place.CACHED;
     }
 
-    /** If so, only threads that may wait should read it. */
+    @Override
     public boolean isOnDisk() {
-        return place == Place.ON_DISK;
+        return !held && (!cached || memory.isScarce());
     }
 
-    public void countKeys(int keys) {
-        heat += keys;
+    @Override
+    public void request(MemorySegment file, long offset, int length) {
+        memory.request(file, offset, length);
     }
 
-    /** For the rows that replace another's in its table. */
-    public void succeed(Residence former) {
-        heat += former.heat;
-        former.heat = 0;
+    @Override
+    public void await(MemorySegment file, long offset, int length) {
+        memory.await(file, offset, length);
     }
 
-    Source add(MemorySegment mapped) {
-        files.add(new File(mapped));
-        bytes += mapped.byteSize();
-        return files.getLast();
+    public Place place() {
+        return held ? Place.HELD : isOnDisk() ? Place.ON_DISK : Place.CACHED;
     }
 
-    List<MemorySegment> mappings() {
-        return files.stream().map(file -> file.mapped).toList();
-    }
-
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 
-    Place place() {
-        return place;
+    public boolean isSpilled() {
+        return spilled != null;
     }
 
-    void hold(FileMemory.Held copies) {
-        held = copies;
-        for (int file = 0; file < files.size(); file++) {
-            files.get(file).current = copies.files().get(file);
+    /**
+     * Unless it fails, it is matched by one {@link #letGo}.
+     *
+     * @param isNew whether it was written just now, so that a small file can be read on this thread
+     */
+    public CompletableFuture<?> hold(boolean isNew) {
+        KeyedFile small = spilled;
+        if (small == null) {
+            return memory.hold(files).thenRun(() -> held = true);
         }
-        place = Place.HELD;
+        CompletableFuture<byte[]> read = isNew && bytes <= FEW_BYTES
+                ? CompletableFuture.completedFuture(files.getFirst().toArray(ValueLayout.JAVA_BYTE))
+                : memory.read(files.getFirst());
+        return read.thenAccept(copy -> {
+            small.readFrom(MemorySegment.ofArray(copy));
+            held = true;
+        });
     }
 
-    /** Goes back to the mappings. */
-    void leaveIn(Place mappingsPlace) {
-        place = mappingsPlace;
-        if (held != null) {
-            files.forEach(file -> file.current = file.mapped);
-            held.release();
-            held = null;
+    public void letGo() {
+        held = false;
+        if (spilled == null) {
+            memory.letGo(files);
+        } else {
+            spilled.readFrom(files.getFirst());
         }
+    }
+
+    Source addRows(MemorySegment mapped) {
+        add(mapped);
+        return new File(mapped);
+    }
+
+    KeyedFile addKeyed(MemorySegment mapped) {
+        add(mapped);
+        return new KeyedFile(mapped, this);
+    }
+
+    KeyedFile addSpilled(MemorySegment slot) {
+        spilled = addKeyed(slot);
+        return spilled;
+    }
+
+    List<MemorySegment> files() {
+        return files;
+    }
+
+    private void add(MemorySegment file) {
+        files.add(file);
+        bytes += file.byteSize();
     }
 
     private final class File implements Source {
         final MemorySegment mapped;
-        volatile MemorySegment current;
 
         /** Where the last read from the disk ended. Threads that race for it cost a call or a page fault. */
         long readEnd = -1;
 
         File(MemorySegment mapped) {
             this.mapped = mapped;
-            this.current = mapped;
         }
 
         @Override
@@ -110,34 +150,22 @@ public final class Residence {
         @Override
         public int expect(long offset, int length) {
             if (isOnDisk()) {
-                memory.request(mapped, offset, length);
+                request(mapped, offset, length);
                 return 0;
             }
-            try {
-                return Source.InMemory.touch(current, offset, length);
-            } catch (IllegalStateException released) {
-                return 0;
-            }
+            return Source.InMemory.touch(mapped, offset, length);
         }
 
         @Override
         public void copy(long offset, byte[] target, int at, int length) {
+            // A scan reads small blocks in a row, and need only wait when it enters a page.
             if (isOnDisk()) {
-                await(offset, length);
+                if (offset != readEnd || (offset - 1) / PAGE_BYTES != (offset + length - 1) / PAGE_BYTES) {
+                    await(mapped, offset, length);
+                }
+                readEnd = offset + length;
             }
-            try {
-                MemorySegment.copy(current, ValueLayout.JAVA_BYTE, offset, target, at, length);
-            } catch (IllegalStateException released) {
-                MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, offset, target, at, length);
-            }
-        }
-
-        /** A scan reads small blocks in a row, and need only wait when it enters a page. */
-        private void await(long offset, int length) {
-            if (offset != readEnd || (offset - 1) / PAGE_BYTES != (offset + length - 1) / PAGE_BYTES) {
-                memory.await(mapped, offset, length);
-            }
-            readEnd = offset + length;
+            MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, offset, target, at, length);
         }
     }
 }

@@ -9,6 +9,7 @@ import almanac.engine.node.Node;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.Residences;
 import almanac.format.keyed.Records;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,8 +37,8 @@ class AbandonedScanTest {
                 FakeDisk disk = new FakeDisk(life, node.store(), files);
                 LocalTables local = new LocalTables(
                         life,
-                        new OpenFiles(life, node.files(), disk, 0, 0),
-                        new OpenRowSets(life, disk, node.store(), _ -> {}),
+                        new OpenFiles(life, node.files(), disk, new Residences(life, disk.memory()), 0, 0),
+                        new OpenRowSets(life, disk, new Residences(life, disk.memory()), node.store(), _ -> {}),
                         (_, _) -> {});
                 CompletableFuture<Boolean> work;
                 try (TableScan scan = TableScan.of(node, local, node.table(TABLE))) {

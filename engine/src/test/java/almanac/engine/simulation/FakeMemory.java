@@ -1,9 +1,13 @@
 package almanac.engine.simulation;
 
 import almanac.engine.port.FileMemory;
-import java.lang.foreign.Arena;
+import almanac.engine.port.RowCache;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -13,7 +17,10 @@ final class FakeMemory implements FileMemory {
     private final LongSupplier mappedBytes;
     long bytes = Long.MAX_VALUE;
     long heldBytes;
+    boolean isAlwaysScarce;
     int diskReads;
+    int cachedRows = 1000;
+    private final Map<List<Object>, byte[]> rows = new HashMap<>();
 
     FakeMemory(Life life, LongSupplier mappedBytes) {
         this.life = life;
@@ -22,7 +29,7 @@ final class FakeMemory implements FileMemory {
 
     @Override
     public boolean isScarce() {
-        return mappedBytes.getAsLong() > bytes;
+        return isAlwaysScarce || mappedBytes.getAsLong() > bytes;
     }
 
     @Override
@@ -41,28 +48,46 @@ final class FakeMemory implements FileMemory {
     }
 
     @Override
-    @SuppressWarnings("MustBeClosedChecker")
-    public CompletableFuture<Held> hold(List<MemorySegment> files) {
-        return life.compute(() -> {
-            Arena arena = Arena.ofShared();
-            List<MemorySegment> copies = files.stream()
-                    .map(file -> arena.allocate(file.byteSize()).copyFrom(file))
-                    .toList();
-            long size = files.stream().mapToLong(MemorySegment::byteSize).sum();
-            heldBytes += size;
-            return new Held() {
-                @Override
-                public List<MemorySegment> files() {
-                    return copies;
-                }
+    public CompletableFuture<?> hold(List<MemorySegment> files) {
+        return life.compute(() -> heldBytes += sizeOf(files));
+    }
 
-                @Override
-                public void release() {
-                    arena.close();
-                    heldBytes -= size;
-                }
-            };
-        });
+    @Override
+    public void letGo(List<MemorySegment> files) {
+        heldBytes -= sizeOf(files);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(MemorySegment spilled) {
+        return life.compute(() -> spilled.toArray(ValueLayout.JAVA_BYTE));
+    }
+
+    /** It keeps the first rows that it is given. */
+    @Override
+    public RowCache rows() {
+        return new RowCache() {
+            @Override
+            public Share of(String tenant) {
+                return new Share() {
+                    @Override
+                    public byte[] get(long file, byte[] key) {
+                        return rows.get(List.of(file, ByteBuffer.wrap(key)));
+                    }
+
+                    @Override
+                    public void put(long file, byte[] key, byte[] value) {
+                        if (rows.size() < cachedRows) {
+                            rows.put(List.of(file, ByteBuffer.wrap(key)), value);
+                        }
+                    }
+                };
+            }
+
+            @Override
+            public long bytes() {
+                return rows.size();
+            }
+        };
     }
 
     @Override
@@ -71,5 +96,9 @@ final class FakeMemory implements FileMemory {
     @Override
     public void await(MemorySegment file, long offset, int length) {
         diskReads++;
+    }
+
+    private static long sizeOf(List<MemorySegment> files) {
+        return files.stream().mapToLong(MemorySegment::byteSize).sum();
     }
 }

@@ -9,8 +9,12 @@ import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.storage.Residence.Place;
 import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScarceMemoryTest {
     private static final TableName OTHER = new TableName("acme", "other");
@@ -74,12 +78,85 @@ class ScarceMemoryTest {
         });
     }
 
+    @Test
+    void scanInLargeBatchesDoesNotTakeTheMemoryOfABusyTable() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            Keys many =
+                    Keys.of(IntStream.range(0, 1000).mapToObj(row -> "k" + row).toList());
+            for (int second = 0; second < 20; second++) {
+                lookUp(scene, node, TABLE, FIRST, 1);
+                scene.outside.await(
+                        node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(OTHER, many, 1, 2000))));
+            }
+            assertThat(onLoop(node, TABLE)).isNotNull();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void busyTableStaysOffTheDiskThroughItsEdits(boolean hasMappings) {
+        Consumer<Scene> script = scene -> {
+            Machine node = scene.cluster.machine("serve-1");
+            // These fill the heap's share for small files.
+            for (int table = 0; !hasMappings && table < 12; table++) {
+                scene.send(scene.upload(new TableName("acme", "t" + table), "", file(100, "x".repeat(1000))));
+            }
+            scene.replace("", file(200, FIRST.repeat(30)));
+            scene.awaitCopy(node);
+            node.disk.memory.isAlwaysScarce = true;
+            node.disk.memory.cachedRows = 0;
+            assertThat(onLoop(node, TABLE)).isNull();
+            lookUp(scene, node, TABLE, FIRST.repeat(30), 4);
+            int diskReads = node.disk.memory.diskReads;
+            for (int edit = 0; edit < 30; edit++) {
+                scene.put("k1", "a=" + NEXT.repeat(2000) + edit);
+                scene.awaitCopy(node);
+                assertThat(onLoop(node, TABLE).rows().cells(1)).containsExactly(NEXT.repeat(2000) + edit);
+            }
+            assertThat(node.disk.memory.diskReads).isEqualTo(diskReads);
+        };
+        if (hasMappings) {
+            Scene.aged(script);
+        } else {
+            Scene.small(script);
+        }
+    }
+
+    @Test
+    void cachedRowsAreReadOnTheLoopAndNeverHideAnEditOrANewFile() {
+        Scene.small(scene -> {
+            Machine node = scene.cluster.machine("serve-1");
+            node.disk.memory.bytes = 0;
+            scene.replace("", file(10_000, FIRST));
+            assertThat(onLoop(node, TABLE)).isNull();
+            lookUp(scene, node, TABLE, FIRST, 1);
+            int diskReads = node.disk.memory.diskReads;
+            assertThat(diskReads).isPositive();
+
+            scene.patch("k1", "a=patched");
+            scene.delete("k2");
+            scene.outside.sleep(500);
+            Rows rows = onLoop(node, TABLE).rows();
+            assertThat(rows.cells(0)).containsExactly(FIRST);
+            assertThat(rows.cells(1)).containsExactly("patched");
+            assertThat(rows.found(2)).isFalse();
+            assertThat(node.disk.memory.diskReads).isEqualTo(diskReads);
+
+            scene.replace("", file(10_000, NEXT));
+            scene.outside.sleep(500);
+            lookUp(scene, node, TABLE, NEXT, 1);
+        });
+    }
+
     private static Machine withRoomForOne(Scene scene) {
         Machine node = scene.cluster.machine("serve-1");
         scene.replace("", file(40, FIRST));
         scene.send(scene.upload(OTHER, "", file(40, FIRST)));
         scene.cluster.within(5000, "it has both", () -> onLoop(node, TABLE) != null && onLoop(node, OTHER) != null);
-        node.disk.memory.bytes = node.engine.copies().bytesIn(Place.CACHED) * 3 / 4;
+        node.disk.memory.cachedRows = 0;
+        node.disk.memory.bytes =
+                scene.outside.await(node.serve(engine -> engine.copies().bytesIn(Place.CACHED))) * 3 / 4;
         return node;
     }
 

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * for the bytes.
  */
 public final class KeyedFile {
-    private final MemorySegment bytes;
+    private volatile MemorySegment bytes;
+
+    private final @Nullable Pages pages;
     private final FileLayout layout;
 
     /** The same bytes if they are a whole array, which is cheaper to read than a segment. */
@@ -26,6 +28,12 @@ public final class KeyedFile {
 
     /** The caller has verified the checksum, which shows that this is the file that it means. */
     public KeyedFile(MemorySegment bytes) {
+        this(bytes, null);
+    }
+
+    /** The same for one that may be on a disk. */
+    public KeyedFile(MemorySegment bytes, @Nullable Pages pages) {
+        this.pages = pages;
         if (byteAt(bytes, 0) != FileLayout.MAGIC || byteAt(bytes, 1) != FileLayout.FORMAT_VERSION) {
             throw new CorruptFileException("not a keyed file of format version " + FileLayout.FORMAT_VERSION);
         }
@@ -47,6 +55,20 @@ public final class KeyedFile {
 
     public MemorySegment bytes() {
         return bytes;
+    }
+
+    /** Null if it is always in memory. */
+    public @Nullable Pages pages() {
+        return pages;
+    }
+
+    /** Goes on with the same bytes from another place. Reads that have begun may still use the last. */
+    public void readFrom(MemorySegment same) {
+        bytes = same;
+    }
+
+    boolean isOnDisk() {
+        return pages != null && pages.isOnDisk();
     }
 
     public FileLayout layout() {

@@ -42,6 +42,16 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
         return count;
     }
 
+    /** Waits until what a lookup of the first so many hashes will read is in memory. */
+    public void fetch(long[] hashes, int keys) {
+        for (KeyedFile file : files) {
+            if (file.isOnDisk()) {
+                DiskReads.fetch(this, hashes, keys);
+                return;
+            }
+        }
+    }
+
     /** The slice must lie within one file. */
     public Fragment fragment(Slice slice) {
         return new Fragment(kind, fileFor(slice.firstHash()).records(slice.firstHash(), slice.lastHash()));

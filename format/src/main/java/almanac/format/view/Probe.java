@@ -30,7 +30,7 @@ final class Probe {
     private static final int KEYS_PER_PASS = 128;
 
     private final Keys keys;
-    private final int maxBytes;
+    private int maxBytes;
     private final long[] spans;
     private final Found found;
 
@@ -69,6 +69,7 @@ final class Probe {
         int[] candidates = new int[openCount];
         long[] buckets = new long[Math.min(openCount, KEYS_PER_PASS)];
         for (OpenLayer layer : layers) {
+            layer.fetch(hashes, openCount);
             int count = layer.sift(hashes, masks, openCount, candidates);
             if (count > 0 && search(layer, candidates, count, buckets)) {
                 dropDecided(candidates[0], masks);
@@ -77,6 +78,7 @@ final class Probe {
     }
 
     void base(OpenLayer base) {
+        base.fetch(hashes, openCount);
         int[] all = new int[openCount];
         for (int at = 0; at < openCount; at++) {
             all[at] = at;
@@ -129,6 +131,11 @@ final class Probe {
                 takeFileRow(places[at], Span.of(start, Span.length(row)));
             }
         }
+    }
+
+    /** As if the rows held too many bytes. */
+    void giveUp() {
+        maxBytes = -1;
     }
 
     /** Null if the rows hold too many bytes. */

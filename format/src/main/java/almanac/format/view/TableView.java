@@ -11,6 +11,7 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class TableView {
     private final @Nullable IndexedRows rows;
     private final boolean mapped;
     private final @Nullable RangeFilter ranges;
+    private final @Nullable BaseReads baseReads;
 
     /** The layers come newest first, and the row files, if there are any, lie beneath them. */
     public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
@@ -40,7 +42,7 @@ public final class TableView {
     /** For columns that may have to be read again. */
     public TableView(
             long version, Supplier<Schema> schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
-        this(version, schema, hash, layers, rows, null);
+        this(version, schema, hash, layers, rows, null, null);
     }
 
     private TableView(
@@ -49,7 +51,9 @@ public final class TableView {
             KeyHash hash,
             List<OpenLayer> layers,
             @Nullable IndexedRows rows,
-            @Nullable RangeFilter ranges) {
+            @Nullable RangeFilter ranges,
+            @Nullable BaseReads baseReads) {
+        this.baseReads = baseReads;
         this.ranges = ranges;
         this.version = version;
         this.schema = schema;
@@ -97,7 +101,7 @@ public final class TableView {
     /** The same without so many of its newest layers. */
     public TableView below(int layers) {
         List<OpenLayer> all = layers();
-        return new TableView(version, schema, hash, all.subList(layers, all.size()), rows);
+        return new TableView(version, schema, hash, all.subList(layers, all.size()), rows, null, baseReads);
     }
 
     /** Finds the rows of as many of the first keys as hold about so many bytes, and of one at least. */
@@ -116,7 +120,12 @@ public final class TableView {
 
     /** The filter has all of its ranges. Without one, a lookup of an address tries every length. */
     public TableView withRanges(RangeFilter filter) {
-        return new TableView(version, schema, hash, layers(), rows, filter);
+        return new TableView(version, schema, hash, layers(), rows, filter, baseReads);
+    }
+
+    /** The same, whose lookups reach its upload's data files only that way. */
+    public TableView through(BaseReads reads) {
+        return new TableView(version, schema, hash, layers(), rows, ranges, reads);
     }
 
     /** As {@link #lookup}, for keys as users write them. */
@@ -149,7 +158,7 @@ public final class TableView {
             probe.runs(runs);
         }
         int[] missing = probe.keepOnly(held.stripes());
-        probe.base(held);
+        findInBase(probe, keys, maxBytes);
         return new PartialLookup(probe, held.set(), missing, keys, hash);
     }
 
@@ -159,11 +168,24 @@ public final class TableView {
         if (runs.length > 0) {
             probe.runs(runs);
         }
-        if (base != null) {
+        findInBase(probe, keys, maxBytes);
+        return probe.rows();
+    }
+
+    private void findInBase(Probe probe, Keys keys, int maxBytes) {
+        if (baseReads != null) {
+            int[] places = probe.keepOnly(StripeSet.NONE);
+            Rows found =
+                    baseReads.find(keys.at(places), some -> new TableView(version, schema, hash, base == null ? List.of() : List.of(base), rows).lookup(some, maxBytes));
+            if (found == null) {
+                probe.giveUp();
+            } else {
+                probe.takeFileRows(places, found);
+            }
+        } else if (base != null) {
             probe.base(base);
         } else if (rows != null) {
             probe.base(rows);
         }
-        return probe.rows();
     }
 }

@@ -1,24 +1,22 @@
 package almanac.server.copy;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.FileMemory;
-import almanac.server.disk.Libc;
+import almanac.engine.port.RowCache;
 import almanac.server.disk.Threads;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.util.ArrayList;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Brings mapped files into the page cache, or copies them to anonymous memory. Locking their pages would need a privilege. */
+/** Knows how much memory the mapped files can have, and moves them into the page cache or to anonymous memory. */
 final class CopyMemory implements FileMemory {
     /** Files that take this share of the memory make it scarce, until they take less than the next. */
     private static final double SCARCE_FROM = 0.9;
@@ -31,23 +29,16 @@ final class CopyMemory implements FileMemory {
     /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
     private static final double UNWRITTEN_SHARE = 0.2;
 
-    /** Mapping and unmapping wait for a step in the kernel, and a safepoint waits for one of a copy. */
-    private static final int STEP_BYTES = 2 << 20;
-
     /** Linux may ignore the rest of a longer request. */
     private static final int READ_BYTES = 128 << 10;
-
-    private static final int CACHE_LINE_BYTES = 128;
-    private static final int READ_AND_WRITE = 3;
-    private static final int PRIVATE_AND_ANONYMOUS = 0x22;
-    private static final MethodHandle MMAP =
-            Libc.returningLong("mmap", JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
-    private static final MethodHandle MUNMAP = Libc.function("munmap", JAVA_LONG, JAVA_LONG);
 
     /** One thread, so that memory is given back before it is taken again. */
     private final Executor mover = Threads.pool("copy-memory", 1);
 
-    private final Set<Long> unloadedAddresses = ConcurrentHashMap.newKeySet();
+    /** By their scopes, which their slices share. */
+    private final Map<MemorySegment.Scope, MappedFile> mapped = new ConcurrentHashMap<>();
+
+    private final TenantRowCache rows = new TenantRowCache(Runtime.getRuntime().maxMemory() / 8);
     private final AtomicLong heldBytes = new AtomicLong();
     private long mappedBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
@@ -61,6 +52,7 @@ final class CopyMemory implements FileMemory {
         hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
         holdableBytes = (long) (HELD_SHARE * (roomBytes - promisedBytes));
         countMapped(0);
+        rows.divide();
     }
 
     boolean hasTooMuchUnwritten() {
@@ -77,18 +69,23 @@ final class CopyMemory implements FileMemory {
     }
 
     /** Takes a new mapping, and if asked the page faults that lookups would meet in it. */
-    void admit(MemorySegment file, boolean load) {
+    void admit(Path path, Arena arena, MemorySegment bytes, boolean load) {
+        MappedFile file = new MappedFile(path, arena, bytes, load, heldBytes);
+        mapped.put(arena.scope(), file);
         if (load) {
-            unloadedAddresses.remove(file.address());
-            populate(file);
-        } else {
-            unloadedAddresses.add(file.address());
+            file.populate();
         }
-        Advice.RANDOM.give(file);
+        Advice.RANDOM.give(bytes);
     }
 
-    void forget(MemorySegment file) {
-        unloadedAddresses.remove(file.address());
+    /** Unmaps a file, whether or not it was admitted. */
+    void close(Arena arena) {
+        MappedFile file = mapped.remove(arena.scope());
+        if (file == null) {
+            arena.close();
+        } else {
+            file.close();
+        }
     }
 
     @Override
@@ -103,30 +100,58 @@ final class CopyMemory implements FileMemory {
 
     @Override
     public boolean cameLoaded(MemorySegment file) {
-        return !unloadedAddresses.contains(file.address());
+        return of(file).cameLoaded;
     }
 
     @Override
     public CompletableFuture<?> load(List<MemorySegment> files) {
         return Threads.submit(mover, () -> {
-            files.forEach(CopyMemory::readIn);
+            files.forEach(file -> of(file).readIn());
             return true;
         });
     }
 
     @Override
-    public CompletableFuture<Held> hold(List<MemorySegment> files) {
+    public CompletableFuture<?> hold(List<MemorySegment> files) {
         return Threads.submit(mover, () -> {
-            Copied copied =
-                    new Copied(files.stream().mapToLong(CopyMemory::paddedBytes).sum());
+            int done = 0;
             try {
-                files.forEach(copied::add);
-                return copied;
-            } catch (RuntimeException | InternalError e) {
-                copied.release();
+                for (; done < files.size(); done++) {
+                    of(files.get(done)).hold();
+                }
+                return true;
+            } catch (IOException | RuntimeException | InternalError e) {
+                letGo(files.subList(0, done));
                 throw ErrorCode.UNAVAILABLE.because("A copy's files can't be read into memory: " + e.getMessage());
             }
         });
+    }
+
+    @Override
+    public void letGo(List<MemorySegment> files) {
+        mover.execute(() -> {
+            for (MemorySegment file : files) {
+                try {
+                    of(file).letGo();
+                } catch (IOException | IllegalStateException released) {
+                    // Its memory goes when it is closed.
+                }
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(MemorySegment spilled) {
+        return Threads.submit(mover, () -> {
+            request(spilled, 0, (int) spilled.byteSize());
+            await(spilled, 0, (int) spilled.byteSize());
+            return spilled.toArray(ValueLayout.JAVA_BYTE);
+        });
+    }
+
+    @Override
+    public RowCache rows() {
+        return rows;
     }
 
     @Override
@@ -141,86 +166,11 @@ final class CopyMemory implements FileMemory {
         Advice.POPULATE_TO_READ.give(file, offset, length);
     }
 
-    private static long paddedBytes(MemorySegment file) {
-        return Math.ceilDiv(file.byteSize(), CACHE_LINE_BYTES) * CACHE_LINE_BYTES;
-    }
-
-    private static void readIn(MemorySegment file) {
-        Advice.SEQUENTIAL.give(file);
-        try {
-            populate(file);
-        } finally {
-            Advice.RANDOM.give(file);
+    private MappedFile of(MemorySegment file) {
+        MappedFile found = mapped.get(file.scope());
+        if (found == null) {
+            throw new IllegalStateException("the file has been released");
         }
-    }
-
-    private static void populate(MemorySegment file) {
-        for (long at = 0; at < file.byteSize() && file.scope().isAlive(); at += STEP_BYTES) {
-            if (!Advice.POPULATE_TO_READ.give(file, at, STEP_BYTES) && file.isMapped()) {
-                file.asSlice(at, Math.min(STEP_BYTES, file.byteSize() - at)).load();
-            }
-        }
-    }
-
-    /** Not from an arena's own allocator, which would zero it in Java code, in small pages. */
-    @SuppressWarnings("restricted")
-    private static MemorySegment allocate(long bytes, Arena arena) {
-        long address;
-        try {
-            address = (long) MMAP.invokeExact(0L, bytes, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, -1, 0L);
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
-        }
-        if (address == -1) {
-            throw ErrorCode.UNAVAILABLE.because("The system has no " + (bytes >> 20) + " MiB of memory for a copy.");
-        }
-        return MemorySegment.ofAddress(address).reinterpret(bytes, arena, _ -> {
-            try {
-                int _ = (int) MUNMAP.invokeExact(address, bytes);
-            } catch (Throwable e) {
-                throw new IllegalStateException(e);
-            }
-        });
-    }
-
-    private final class Copied implements Held {
-        @SuppressWarnings("MustBeClosedChecker") // It lives until the release.
-        private final Arena arena = Arena.ofShared();
-
-        private final List<MemorySegment> files = new ArrayList<>();
-        private final MemorySegment all;
-        private long usedBytes;
-
-        Copied(long bytes) {
-            all = allocate(bytes, arena);
-            Advice.HUGE_PAGES.give(all);
-        }
-
-        void add(MemorySegment file) {
-            MemorySegment copy = all.asSlice(usedBytes, file.byteSize());
-            readIn(file);
-            usedBytes += paddedBytes(file);
-            heldBytes.addAndGet(paddedBytes(file));
-            for (long at = 0; at < file.byteSize(); at += STEP_BYTES) {
-                long bytes = Math.min(STEP_BYTES, file.byteSize() - at);
-                Advice.POPULATE_TO_WRITE.give(copy, at, bytes);
-                MemorySegment.copy(file, at, copy, at, bytes);
-            }
-            Advice.EVICT_FIRST.give(file);
-            files.add(copy);
-        }
-
-        @Override
-        public List<MemorySegment> files() {
-            return files;
-        }
-
-        @Override
-        public void release() {
-            mover.execute(() -> {
-                arena.close();
-                heldBytes.addAndGet(-usedBytes);
-            });
-        }
+        return found;
     }
 }

@@ -93,16 +93,16 @@ final class Mappings {
         Arena arena = Arena.ofShared();
         try {
             MemorySegment bytes = disk.map(path, arena);
-            memory.admit(bytes, load);
+            memory.admit(path, arena, bytes, load);
             verify.accept(bytes);
             mapped.put(path, new Mapping(arena, bytes, offer));
             memory.countMapped(bytes.byteSize());
             return bytes;
         } catch (IOException | RuntimeException e) {
-            arena.close();
+            memory.close(arena);
             throw e;
         } catch (InternalError fault) {
-            arena.close();
+            memory.close(arena);
             throw new CorruptFileException(path.getFileName() + " can't be read");
         }
     }
@@ -123,7 +123,6 @@ final class Mappings {
     /** One thread at a time. */
     void release(Path path) {
         Mapping closing = requireNonNull(mapped.remove(path));
-        memory.forget(closing.bytes());
         memory.countMapped(-closing.bytes().byteSize());
         long now = System.nanoTime();
         long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes().byteSize() / BYTES_PER_PAUSE_MILLI);
@@ -132,7 +131,7 @@ final class Mappings {
                 now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
         upkeep.schedule(
                 () -> {
-                    closing.arena().close();
+                    memory.close(closing.arena());
                     leave(path);
                 },
                 nextUnmapNanos - now,

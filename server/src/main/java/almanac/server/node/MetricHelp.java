@@ -28,6 +28,11 @@ public final class MetricHelp {
             entry("tls_seconds_left", "Until the first of the node's certificates, or its authority's, expires"),
             entry("serve_copies", "Tables of which the node has a copy"),
             entry("serve_held_bytes", "Of busy copies, held in the node's own memory because not all copies fit"),
+            entry("serve_row_cache_bytes", "Of the heap, for the busiest rows of copies on the disk"),
+            entry(
+                    "serve_row_cache_hits",
+                    "Keys of copies on the disk that were found in the cache of rows, since the start"),
+            entry("serve_row_cache_misses", "Those that had to be read from their files"),
             entry("serve_on_disk_bytes", "Of copies that are read from the disk"),
             entry("serve_lag_ms", "Since the least fresh copy was known to be current; past 5000 it is stale"),
             entry("commit_compaction_debt_runs", "Runs that wait for compaction, over this committer's tables"),

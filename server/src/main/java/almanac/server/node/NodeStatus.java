@@ -353,6 +353,9 @@ final class NodeStatus {
         status.put("lag_ms", copies.lagMillis());
         status.put("held_bytes", copies.bytesIn(Residence.Place.HELD));
         status.put("on_disk_bytes", copies.bytesIn(Residence.Place.ON_DISK));
+        status.put("row_cache_bytes", copies.cachedRows().bytes());
+        status.put("row_cache_hits", copies.cachedRows().hits());
+        status.put("row_cache_misses", copies.cachedRows().misses());
         status.put("workflows", lagging.stream().map(NodeStatus::describe).toList());
         return status;
     }

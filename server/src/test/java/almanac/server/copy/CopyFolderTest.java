@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.port.FileMemory;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.MissingObjectException;
@@ -171,18 +170,29 @@ class CopyFolderTest {
         new Random(1).nextBytes(large);
         MemorySegment made = copies.make("index", 0, output -> output.write(large, large.length))
                 .join();
-        FileMemory.Held held =
-                copies.memory().hold(List.of(made, made.asSlice(7, 9))).join();
+        List<MemorySegment> files = List.of(made, made.asSlice(7, 9));
+        copies.memory().hold(files).join();
+        byte[] stored = Files.readAllBytes(onlyFile());
         Files.write(onlyFile(), new byte[0]);
+        assertThat(made.mismatch(MemorySegment.ofArray(large))).isEqualTo(-1);
 
-        assertThat(held.files().getFirst().mismatch(MemorySegment.ofArray(large)))
+        stored[9]++;
+        Files.write(onlyFile(), stored);
+        copies.memory().letGo(files.subList(0, 1));
+        copies.memory().load(List.of()).join();
+        assertThat(made.mismatch(MemorySegment.ofArray(large)))
+                .as("while one holder is left")
                 .isEqualTo(-1);
-        assertThat(held.files().getLast().mismatch(MemorySegment.ofArray(large).asSlice(7, 9)))
-                .isEqualTo(-1);
-        assertThatThrownBy(copies.memory().hold(List.of(made))::join).hasMessageContaining("can't be read into memory");
-        held.release();
-        StoreCluster.await(
-                "it is unmapped", () -> !held.files().getFirst().scope().isAlive());
+        copies.memory().letGo(files.subList(1, 2));
+        StoreCluster.await("it is the file again", () -> made.mismatch(MemorySegment.ofArray(large)) == 9);
+
+        Files.write(onlyFile(), new byte[0]);
+        assertThatThrownBy(copies.memory().hold(files)::join).hasMessageContaining("can't be read into memory");
+        Files.write(onlyFile(), stored);
+        copies.memory().hold(files).join();
+        copies.release("index");
+        StoreCluster.await("it is unmapped", () -> !made.scope().isAlive());
+        assertThatThrownBy(copies.memory().hold(files)::join).hasMessageContaining("released");
     }
 
     @Test

@@ -1,0 +1,61 @@
+package almanac.server.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TenantRowCacheTest {
+    private static final int BYTES = 4 << 20;
+
+    private final TenantRowCache cache = new TenantRowCache(BYTES);
+
+    @Test
+    void tenantThatAsksForMoreAndMoreOftenLeavesAnotherItsRows() {
+        for (int round = 0; round < 20; round++) {
+            read("quiet", 0, 2000);
+            IntStream.range(0, 3).forEach(_ -> read("greedy", 0, 20_000));
+            cache.divide();
+            assertThat(cache.bytes()).isLessThan(BYTES);
+        }
+        assertThat(read("quiet", 0, 2000)).isEqualTo(2000);
+        assertThat(cache.bytes()).isGreaterThan(BYTES / 2);
+    }
+
+    @Test
+    void scanLeavesItsOwnTenantsBusyRows() {
+        for (int round = 0; round < 20; round++) {
+            IntStream.range(0, 3).forEach(_ -> read("acme", 0, 2000));
+            read("acme", 100_000 + 5000 * round, 5000);
+            cache.divide();
+        }
+        read("acme", 1_000_000, 30_000);
+        assertThat(read("acme", 0, 2000)).isGreaterThan(1800);
+    }
+
+    @Test
+    void anyNumberOfTenantsStaysWithinTheBoundAndIdleOnesGo() {
+        for (int round = 0; round < 5; round++) {
+            IntStream.range(0, 1000).forEach(tenant -> read("t" + tenant, 0, 100));
+            cache.divide();
+        }
+        assertThat(cache.bytes()).isBetween(1L, (long) BYTES);
+        IntStream.range(0, 300).forEach(_ -> cache.divide());
+        assertThat(cache.bytes()).isZero();
+    }
+
+    /** Returns how many were there. */
+    private int read(String tenant, int first, int count) {
+        int hits = 0;
+        for (int row = first; row < first + count; row++) {
+            byte[] key = ("k" + row).getBytes(UTF_8);
+            if (cache.of(tenant).get(1, key) == null) {
+                cache.of(tenant).put(1, key, key);
+            } else {
+                hits++;
+            }
+        }
+        return hits;
+    }
+}
