@@ -98,7 +98,8 @@ public final class Engine {
                 residences,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
-        rowSets = new OpenRowSets(node.scheduler(), disk, residences, node.store(), set -> reloadCopiesWith(Set.of(), set));
+        rowSets = new OpenRowSets(
+                node.scheduler(), disk, residences, node.store(), set -> reloadCopiesWith(Set.of(), set));
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);

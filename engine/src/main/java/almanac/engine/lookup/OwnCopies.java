@@ -1,6 +1,5 @@
 package almanac.engine.lookup;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
@@ -22,7 +21,7 @@ import almanac.format.view.PartialLookup;
 import almanac.format.view.TableView;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,9 @@ final class OwnCopies {
             if (copies.isOnDisk(copy)) {
                 return copies.cachedRows().ifAllCached(copy, view, cached -> read.apply(cached, keys));
             }
-            return view.isMapped() ? copy.warmth.findIfWarm(disk, keys, some -> read.apply(view, some)) : read.apply(view, keys);
+            return view.isMapped()
+                    ? copy.warmth.findIfWarm(disk, keys, some -> read.apply(view, some))
+                    : read.apply(view, keys);
         } catch (CorruptFileException | InternalError damage) {
             // The error is how Java reports a mapped page that can't be read.
             copies.reportDamage(copy, view);
@@ -93,11 +94,17 @@ final class OwnCopies {
     }
 
     /** Reads on a thread that may wait for the disk, in the tenant's turn. */
-    <T> @Nullable T elsewhere(TableName table, @Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
+    <T> @Nullable T elsewhere(
+            TableName table,
+            @Nullable Copy copy,
+            TableView view,
+            Keys keys,
+            BiFunction<TableView, Keys, @Nullable T> read) {
         return budget.inDiskTurn(table.tenant(), () -> fromDisk(copy, view, keys, read));
     }
 
-    private <T> @Nullable T fromDisk(@Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
+    private <T> @Nullable T fromDisk(
+            @Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
         return node.await(disk.readElsewhere(() -> {
             if (copy == null) {
                 return read.apply(view, keys);
@@ -215,7 +222,8 @@ final class OwnCopies {
                         (held, later, isStale) -> new Begun(
                                 later,
                                 isStale,
-                                requireNonNull(fromDisk(held, later, keys, (from, some) -> Found.in(from, some, mostBytes))))));
+                                requireNonNull(fromDisk(
+                                        held, later, keys, (from, some) -> Found.in(from, some, mostBytes))))));
     }
 
     private @Nullable Rows finish(TableName table, TableView view, Found found, int mostBytes, Charge charge) {

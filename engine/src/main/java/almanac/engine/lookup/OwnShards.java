@@ -69,8 +69,8 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
         try {
             Rows rows = own.ifAtHand(copy, view, call.keys(), (from, keys) -> find(from, keys, call));
             if (rows != null) {
- copy.countKeys(rows.count());
-}
+                copy.countKeys(rows.count());
+            }
             return rows;
         } catch (MissingShardException moving) {
             return null;

@@ -100,7 +100,12 @@ public final class OpenRowSets {
     /**
      * @param onDamage has the users of a set that may be damaged let go of it
      */
-    public OpenRowSets(Scheduler scheduler, MappedFiles disk, Residences residences, ObjectStore store, Consumer<RowSet> onDamage) {
+    public OpenRowSets(
+            Scheduler scheduler,
+            MappedFiles disk,
+            Residences residences,
+            ObjectStore store,
+            Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;

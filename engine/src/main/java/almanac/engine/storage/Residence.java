@@ -144,7 +144,7 @@ public final class Residence implements Pages {
 
         @Override
         public @Nullable MemorySegment inMemory() {
-            return isOnDisk() ? null : current;
+            return isOnDisk() ? null : mapped;
         }
 
         @Override

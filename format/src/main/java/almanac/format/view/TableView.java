@@ -175,8 +175,10 @@ public final class TableView {
     private void findInBase(Probe probe, Keys keys, int maxBytes) {
         if (baseReads != null) {
             int[] places = probe.keepOnly(StripeSet.NONE);
-            Rows found =
-                    baseReads.find(keys.at(places), some -> new TableView(version, schema, hash, base == null ? List.of() : List.of(base), rows).lookup(some, maxBytes));
+            Rows found = baseReads.find(
+                    keys.at(places),
+                    some -> new TableView(version, schema, hash, base == null ? List.of() : List.of(base), rows)
+                            .lookup(some, maxBytes));
             if (found == null) {
                 probe.giveUp();
             } else {
