@@ -27,6 +27,13 @@ final class DataOptions {
             description = "What its keys and cells look like: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     RowStyle style = RowStyle.DIGITS;
 
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Split its file into so many shards. Default: the cluster's choice.")
+    int shards;
+
     @Option(names = "--seed", paramLabel = "N", description = "Decides all data. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
 

@@ -114,6 +114,9 @@ final class Run {
             int table = dataset.tableCount() - 1 - number;
             upload(table, new CsvFile(dataset, table, 0).bytes());
         });
+        if (data.shards > 0) {
+            shardHotTable(copies);
+        }
         writeHotFile(0);
         uploadHotTable(0);
         if (copies > 0) {
@@ -128,6 +131,20 @@ final class Run {
                 dataset.tableCount(),
                 CONCURRENCY,
                 table -> awaitLive(table, model.table(table).latest()));
+    }
+
+    /** A setting needs a table, so it is first made empty. */
+    private void shardHotTable(int copies) {
+        String path = dataset.path(Dataset.HOT);
+        builders.call(new Request(
+                HttpMethod.POST,
+                path + "/replace?allow_empty=true",
+                UUID.randomUUID().toString(),
+                Request.CSV,
+                new CsvFile(dataset, Dataset.HOT, 0).header(),
+                SMALL_UPLOAD_TIMEOUT_SECONDS));
+        String settings = "{\"shards\":" + data.shards + (copies > 0 ? ",\"copies\":" + copies : "") + "}";
+        committers.call(Request.json(HttpMethod.PATCH, path, null, settings));
     }
 
     /** Gives the hot table so many standing edits, and waits until they are live. Call it before any traffic. */

@@ -7,14 +7,12 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Hedged;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -148,26 +146,16 @@ public final class Directory {
     }
 
     private Found askAround(Ask ask) {
-        Iterator<String> next = members.withWholeMap(ask.table().toString()).iterator();
-        List<CompletableFuture<Found>> open = new ArrayList<>();
-        long endMillis = scheduler.monotonicMillis() + FIND_MILLIS;
-        for (long left = FIND_MILLIS; left > 0; left = endMillis - scheduler.monotonicMillis()) {
-            if (next.hasNext()) {
-                open.add(calls.send(next.next(), ask, left));
-            } else if (open.isEmpty()) {
-                break;
-            }
-            scheduler.awaitDone(
-                    CompletableFuture.anyOf(open.toArray(CompletableFuture<?>[]::new)),
-                    next.hasNext() ? Math.min(left, HEAD_START_MILLIS) : left);
-            open.removeIf(CompletableFuture::isCompletedExceptionally);
-            for (CompletableFuture<Found> reply : open) {
-                if (reply.state() == CompletableFuture.State.SUCCESS) {
-                    return reply.resultNow();
-                }
-            }
+        CompletableFuture<Found> found = Hedged.first(
+                scheduler,
+                members.withWholeMap(ask.table().toString()),
+                HEAD_START_MILLIS,
+                node -> calls.send(node, ask, FIND_MILLIS));
+        if (!scheduler.awaitDone(found, FIND_MILLIS) || found.isCompletedExceptionally()) {
+            found.cancel(false);
+            throw nobodyKnows(ask.table());
         }
-        throw nobodyKnows(ask.table());
+        return found.resultNow();
     }
 
     private static AlmanacException nobodyKnows(TableName table) {

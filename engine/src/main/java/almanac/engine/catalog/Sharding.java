@@ -29,8 +29,8 @@ public record Sharding(List<List<String>> shards) {
         int fair = Math.ceilDiv(count * copies, Math.max(1, nodes.size()));
         Map<String, Integer> held = new HashMap<>();
         ToLongFunction<String> shardsOn = node -> held.getOrDefault(node, 0);
+        String last = "";
         for (int copy = 0; copy < Math.min(copies, nodes.size()); copy++) {
-            String last = "";
             for (List<String> holders : shards) {
                 String before = last;
                 last = nodes.stream()

@@ -107,7 +107,7 @@ public final class Calls {
         return isSmall ? peers.sendSmall(node, message, timeoutMillis) : peers.send(node, message, timeoutMillis);
     }
 
-    /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only. */
+    /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only, if it goes to this node and is not answered in a task of its own. */
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
         String name = TAGS.get(call.getClass());
         if (node.equals(self)) {

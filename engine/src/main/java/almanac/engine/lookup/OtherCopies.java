@@ -9,17 +9,19 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.node.Node;
 import almanac.engine.storage.Damage;
+import almanac.engine.task.Hedged;
 import almanac.engine.tenant.Tenant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +45,9 @@ final class OtherCopies {
     private final Charge charge;
     private final long tenantGeneration;
     /** The most telling of the reasons that copies gave. */
-    private @Nullable AlmanacException refusal;
+    private volatile @Nullable AlmanacException refusal;
     /** The holders that can't load their copies, since the store has lost files. */
-    private final Set<String> damaged = new HashSet<>();
+    private final Set<String> damaged = ConcurrentHashMap.newKeySet();
 
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
         this.node = node;
@@ -76,8 +78,9 @@ final class OtherCopies {
             reply = allowance.roomy(() -> roomy(inOrder, lastWaitMillis));
         }
         if (reply == null) {
-            if (refusal != null) {
-                throw refusal;
+            AlmanacException given = refusal;
+            if (given != null) {
+                throw given;
             }
             if (!damaged.isEmpty() && damaged.containsAll(holders)) {
                 throw Damage.error();
@@ -128,49 +131,50 @@ final class OtherCopies {
     /** The first copy that has the version, with its reply. */
     private Map.@Nullable Entry<String, Relayed.Reply> race(
             List<String> holders, int room, long waitEndMillis, long endMillis) {
-        Map<String, CompletableFuture<Relayed.Reply>> asked = new LinkedHashMap<>();
-        Iterator<String> next = holders.iterator();
-        long untilMillis = endMillis;
-        while ((next.hasNext() || !asked.isEmpty()) && node.nowMillis() < endMillis) {
-            long now = node.nowMillis();
-            if (next.hasNext()) {
-                String holder = next.next();
-                asked.put(holder, node.calls().send(holder, relayed(waitEndMillis - now, room), endMillis - now));
-                untilMillis = now + HEAD_START_MILLIS;
-            }
-            // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
-            long lastMillis = refusal == null ? endMillis : Math.max(untilMillis, waitEndMillis + HEAD_START_MILLIS);
-            long millis = Math.min(next.hasNext() ? untilMillis : lastMillis, endMillis) - now;
-            boolean heard = node.scheduler()
-                    .awaitDone(CompletableFuture.anyOf(asked.values().toArray(CompletableFuture<?>[]::new)), millis);
-            if (!heard && !next.hasNext() && node.nowMillis() >= lastMillis) {
-                break;
-            }
-            for (String holder : List.copyOf(asked.keySet())) {
-                Relayed.Reply reply = requireNonNull(asked.get(holder)).isDone()
-                        ? replyOf(holder, requireNonNull(asked.remove(holder)))
-                        : null;
-                if (reply != null) {
-                    return Map.entry(holder, reply);
-                }
-            }
+        AtomicInteger unasked = new AtomicInteger(holders.size());
+        AtomicLong lastAskedMillis = new AtomicLong();
+        CompletableFuture<Map.Entry<String, Relayed.Reply>> first = Hedged.first(
+                node.scheduler(),
+                List.copyOf(node.nowMillis() < endMillis ? holders : List.of()),
+                HEAD_START_MILLIS,
+                holder -> {
+                    long now = node.nowMillis();
+                    lastAskedMillis.set(now);
+                    unasked.decrementAndGet();
+                    return node.calls()
+                            .send(holder, relayed(waitEndMillis - now, room), Math.max(1, endMillis - now))
+                            .whenComplete((_, failure) -> note(holder, failure))
+                            .thenApply(reply -> Map.entry(holder, reply));
+                },
+                OtherCopies::isFinal);
+        // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
+        LongSupplier leftMillis = () -> (refusal == null || unasked.get() > 0
+                        ? endMillis
+                        : Math.min(endMillis, Math.max(lastAskedMillis.get(), waitEndMillis) + HEAD_START_MILLIS))
+                - node.nowMillis();
+        while (!first.isDone() && leftMillis.getAsLong() > 0) {
+            node.scheduler().awaitDone(first, Math.min(leftMillis.getAsLong(), HEAD_START_MILLIS));
         }
-        return null;
+        if (!first.isDone() && first.cancel(false)) {
+            return null;
+        }
+        return first.isCompletedExceptionally() && !isFinal(first.exceptionNow()) ? null : node.await(first);
     }
 
-    private Relayed.@Nullable Reply replyOf(String holder, CompletableFuture<Relayed.Reply> done) {
-        try {
-            return node.await(done);
-        } catch (AlmanacException e) {
-            // The token may come from another copy that this node forwarded to, and which is further on.
-            if (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL) {
-                throw e;
-            }
+    /** A version that isn't reached is not: the token may come from another copy that this node forwarded to, and which is further on. */
+    private static boolean isFinal(Throwable failure) {
+        return !(failure instanceof AlmanacException e) || e.code().isRefusal() || e.code() == ErrorCode.INTERNAL;
+    }
+
+    /** Any thread. */
+    private void note(String holder, @Nullable Throwable failure) {
+        if (failure != null && AlmanacException.unwrap(failure) instanceof AlmanacException e) {
             if (e.problem().details().containsKey(OwnCopies.DAMAGED)) {
                 damaged.add(holder);
             }
-            refusal = e.code() == ErrorCode.UNAVAILABLE ? refusal : e;
-            return null;
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                refusal = e;
+            }
         }
     }
 

@@ -34,6 +34,31 @@ class MovesTest {
     }
 
     @Test
+    void aCopyThatCannotLoadMovesToANodeWithRoomOrElseStays() {
+        add("t", 100 * MEGABYTE, 0, "a", "b", "c");
+        capacities.put("a", new Capacity(0, MEGABYTE, 0, List.of("t")));
+        capacities.put("d", new Capacity(99 * MEGABYTE, MEGABYTE, 0, List.of()));
+        assertThat(step("a", "b", "c", "d")).isEmpty();
+
+        capacities.put("e", new Capacity(101 * MEGABYTE, MEGABYTE, 0, List.of()));
+        settle("a", "b", "c", "d", "e");
+        assertThat(holders("t")).containsExactlyInAnyOrder("b", "c", "e");
+    }
+
+    @Test
+    void nodesHoldBytesInProportionToTheirMemory() {
+        for (int table = 0; table < 300; table++) {
+            add("t" + table, 50 * MEGABYTE, 0, "a", "b", "c");
+        }
+        List<String> nodes = List.of("a", "b", "c", "d", "e", "f");
+        nodes.forEach(node -> capacities.put(
+                node, new Capacity(Long.MAX_VALUE, node.equals("a") ? 4 << 20 : 16 << 20, 0, List.of())));
+        settle(nodes.toArray(String[]::new));
+
+        assertThat((double) bytesOn("d") / bytesOn("a")).isBetween(3.0, 5.0);
+    }
+
+    @Test
     void aDrainedNodeKeepsItsCopyUntilAnotherIsMade() {
         add("t", MEGABYTE, 0, "a", "b", "c");
 

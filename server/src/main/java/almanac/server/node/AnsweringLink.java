@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import almanac.engine.Engine;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.server.net.PeerNetwork;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The end of a {@link CallingLink} at the node that is asked. It reads no more calls while its replies aren't being read. */
 final class AnsweringLink extends LinkFrames {
@@ -18,19 +18,22 @@ final class AnsweringLink extends LinkFrames {
 
     private final HttpServerRequest opening;
     private final PeerNetwork network;
-    private final Engine engine;
+    private final Function<byte[], CompletableFuture<byte[]>> answer;
     private final Channel channel;
 
-    private AnsweringLink(HttpServerRequest opening, PeerNetwork network, Engine engine) {
+    private AnsweringLink(
+            HttpServerRequest opening, PeerNetwork network, Function<byte[], CompletableFuture<byte[]>> answer) {
         this.opening = opening;
         this.network = network;
-        this.engine = engine;
+        this.answer = answer;
         this.channel = ((ConnectionBase) opening.connection()).channel();
     }
 
-    static void serve(HttpServerRequest request, PeerNetwork network, Engine engine) {
+    static void serve(
+            HttpServerRequest request, PeerNetwork network, Function<byte[], CompletableFuture<byte[]>> answer) {
         if (network.isFromNode(request)) {
-            request.toNetSocket().onSuccess(new AnsweringLink(request, network, engine)::takeOver);
+            AnsweringLink link = new AnsweringLink(request, network, answer);
+            request.toNetSocket().onSuccess(_ -> link.takeOver(request.connection()));
         } else {
             request.response().setStatusCode(ErrorCode.UNAUTHORIZED.status()).end();
         }
@@ -38,7 +41,7 @@ final class AnsweringLink extends LinkFrames {
 
     @Override
     void received(int number, byte[] message) {
-        CompletableFuture<byte[]> reply = engine.receive(message).exceptionally(_ -> CallingLink.FAILED);
+        CompletableFuture<byte[]> reply = answer.apply(message).exceptionally(_ -> CallingLink.FAILED);
         if (reply.isDone()) {
             write(number, reply.resultNow());
         } else {

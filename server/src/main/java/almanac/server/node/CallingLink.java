@@ -4,10 +4,9 @@ import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelHandlerContext;
-import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,12 +46,11 @@ final class CallingLink extends LinkFrames {
                         client,
                         network.request(
                                 HttpMethod.CONNECT, node.host(), node.url().getPort(), PATH))
-                .compose(HttpClientRequest::connect)
-                .compose(response -> response.statusCode() == 200
-                        ? Future.succeededFuture(response.netSocket())
-                        : Future.failedFuture("refused"))
-                .onSuccess(socket -> {
-                    takeOver(socket);
+                .compose(request -> request.exceptionHandler(_ -> {}).connect())
+                .expecting(HttpResponseExpectation.SC_OK)
+                .onSuccess(response -> {
+                    response.netSocket().exceptionHandler(_ -> {});
+                    takeOver(response.request().connection());
                     pending.forEach((number, call) -> write(number, call.message()));
                 })
                 .onFailure(_ -> fail()));

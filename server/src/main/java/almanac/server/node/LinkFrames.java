@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.vertx.core.internal.net.NetSocketInternal;
-import io.vertx.core.net.NetSocket;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,9 @@ abstract class LinkFrames extends ByteToMessageDecoder {
     }
 
     /** It reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
-    final void takeOver(NetSocket socket) {
-        ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
-        vertxHandler.pipeline().addBefore(vertxHandler.name(), "link", this);
+    final void takeOver(HttpConnection connection) {
+        ChannelPipeline pipeline = ((ConnectionBase) connection).channel().pipeline();
+        pipeline.addBefore(pipeline.lastContext().name(), "link", this);
     }
 
     @Override

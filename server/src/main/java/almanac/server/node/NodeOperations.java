@@ -103,7 +103,7 @@ final class NodeOperations implements Operations {
             return true;
         }
         if (CallingLink.PATH.equals(path)) {
-            AnsweringLink.serve(request, network, engine);
+            AnsweringLink.serve(request, network, engine::receive);
             return true;
         }
         if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {

@@ -1,0 +1,113 @@
+package almanac.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Role;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.store.StoreCluster;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class LoopLinksTest {
+    private static final long PATIENT_MILLIS = 60_000;
+
+    private final int port = StoreCluster.freePort();
+    private final NodeConfig node = new NodeConfig(
+            "peer", List.of(Role.SERVE), URI.create("http://127.0.0.1:" + port), "peer", null, null, null, null, null);
+    private final PeerNetwork answering = new PeerNetwork("secret");
+    private final PeerNetwork calling = new PeerNetwork("secret");
+    private final Vertx servers = PeerNetwork.eventLoops(1);
+    private final Vertx spare = PeerNetwork.eventLoops(1);
+    private final Vertx callers = PeerNetwork.eventLoops(1);
+    private final LoopLinks links = new LoopLinks(calling, spare.getOrCreateContext());
+
+    @AfterEach
+    void stop() {
+        List.of(servers, spare, callers).forEach(PeerNetwork::close);
+    }
+
+    @Test
+    void aSlowReplyHoldsUpNoOtherAndEachComesOnTheLoopThatAsked() {
+        CompletableFuture<byte[]> slow = new CompletableFuture<>();
+        listen(message -> message[0] == 1 ? slow : completedFuture(message));
+        Context loop = callers.getOrCreateContext();
+        CompletableFuture<CompletableFuture<byte[]>> first = new CompletableFuture<>();
+        CompletableFuture<Boolean> isOnSameThread = new CompletableFuture<>();
+        loop.runOnContext(_ -> {
+            Thread asker = Thread.currentThread();
+            first.complete(send(1, PATIENT_MILLIS));
+            send(2, PATIENT_MILLIS).thenRun(() -> isOnSameThread.complete(asker.equals(Thread.currentThread())));
+        });
+
+        assertThat(isOnSameThread.join()).isTrue();
+        assertThat(first.join()).isNotDone();
+        slow.complete(new byte[] {7});
+        assertThat(first.join().join()).containsExactly(7);
+    }
+
+    @Test
+    void repliesThatFillTheSocketAllArrive() {
+        listen(message -> {
+            byte[] reply = new byte[200_000];
+            Arrays.fill(reply, message[0]);
+            return completedFuture(reply);
+        });
+        List<CompletableFuture<Byte>> replies = new ArrayList<>();
+        for (int call = 0; call < 1000; call++) {
+            replies.add(send(call, PATIENT_MILLIS).thenApply(reply -> reply[199_999]));
+        }
+
+        for (int call = 0; call < 1000; call++) {
+            assertThat(replies.get(call).join()).isEqualTo((byte) call);
+        }
+    }
+
+    @Test
+    void callsFailWhileTheNodeIsDownOrSilentAndThenGoThrough() {
+        assertFails(send(2, PATIENT_MILLIS));
+        listen(message -> message[0] == 1 ? new CompletableFuture<>() : completedFuture(message));
+        assertFails(send(1, 300));
+
+        assertThat(send(2, PATIENT_MILLIS).join()).containsExactly(2);
+    }
+
+    @Test
+    void aSecretThatIsTakenBackEndsTheLinksThatItOpened() {
+        listen(CompletableFuture::completedFuture);
+        assertThat(send(2, PATIENT_MILLIS).join()).containsExactly(2);
+
+        answering.useSecrets(List.of("next"));
+        assertFails(send(2, PATIENT_MILLIS));
+        assertFails(send(2, PATIENT_MILLIS));
+
+        calling.useSecrets(List.of("next"));
+        assertThat(send(2, PATIENT_MILLIS).join()).containsExactly(2);
+    }
+
+    private void listen(Function<byte[], CompletableFuture<byte[]>> answer) {
+        servers.createHttpServer(answering.serverOptions("127.0.0.1", port))
+                .requestHandler(request -> AnsweringLink.serve(request, answering, answer))
+                .listen()
+                .await();
+    }
+
+    private CompletableFuture<byte[]> send(int message, long timeoutMillis) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        links.send(node, new byte[] {(byte) message}, timeoutMillis, reply);
+        return reply;
+    }
+
+    private static void assertFails(CompletableFuture<byte[]> reply) {
+        assertThat(reply.handle((_, failure) -> failure).join()).hasMessageContaining("doesn't answer");
+    }
+}
