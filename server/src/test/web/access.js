@@ -56,6 +56,29 @@ export function access() {
     await page.getByRole("row", { name: /<b>nightly<\/b> job/ }).waitFor();
   });
 
+  it("lets a manager issue a token for one table, which edits rows and is offered nothing else", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    const manager = await cluster.call("POST", `${TENANT}/tokens`, { access: "manage" });
+    await visit("#/tenants/acme", manager.token);
+    await tab("Tokens");
+    await button("New token").click();
+    await page.getByLabel("Name").fill("helpdesk");
+    await page.getByLabel("Access").selectOption("edit");
+    await page.getByRole("dialog").getByLabel("Tables").fill(name);
+    await page.getByLabel("Expires").selectOption("86400");
+    await button("Issue").click();
+    const secret = await page.getByRole("dialog", { name: "Copy the token now" }).getByLabel("Token").inputValue();
+    await button("Close").click();
+    await page.getByRole("row", { name: new RegExp(`helpdesk edit ${name}`) }).waitFor();
+
+    await visit(`#/tenants/acme/${name}`, secret);
+    await typeInto("gold", "silver");
+    await page.keyboard.press("Enter");
+    await see("Saved");
+    assert.equal((await storedRows())[0], "web-1,core,silver");
+    assert.equal(await page.getByRole("link", { name: "Settings" }).count(), 0);
+  });
+
   it("signs every tab out at once, even one with typed text, and starts the next user afresh", async () => {
     await openTable();
     const other = await page.context().newPage();

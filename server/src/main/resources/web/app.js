@@ -9,7 +9,7 @@ import { acceptDrops, drawFrame } from "./frame.js";
 import { mayLeaveView } from "./leaving.js";
 import { tablesPage, tenantsPage } from "./list-pages.js";
 import { render } from "./preact.js";
-import { mayWrite } from "./session.js";
+import { mayEdit } from "./session.js";
 import { signIn } from "./sign-in.js";
 import { app, drawWith } from "./store.js";
 import { meetTenant } from "./table.js";
@@ -29,7 +29,7 @@ const TOKEN_CHECK_MILLIS = 5000;
 async function viewOf([section, tenant, table, tab], left) {
   const shownTenant = tenant || app.grant?.tenant;
   if (section === "cluster") return clusterPage(left);
-  if (shownTenant && mayWrite()) await meetTenant(shownTenant);
+  if (shownTenant && mayEdit()) await meetTenant(shownTenant);
   if (section === "tokens") return tokensPage(tenant);
   if (table) return tablePage(tenant, table, tab, left);
   return shownTenant ? tablesPage(shownTenant) : tenantsPage();

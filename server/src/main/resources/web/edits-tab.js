@@ -20,7 +20,7 @@ import { brief, cellOf, count } from "./format.js";
 import { choice } from "./forms.js";
 import { clearAll, clearOne, columnsOf, keepOne, listEdits } from "./held-edits.js";
 import { Paged } from "./latest.js";
-import { mayWrite } from "./session.js";
+import { mayEdit } from "./session.js";
 import { toast, toastError } from "./toasts.js";
 import { goOn } from "./view.js";
 
@@ -50,7 +50,7 @@ export function editsTab(table, onlyClashes, left) {
         class: "quiet",
         "aria-label": `${label} ${brief(edit.key)}`,
       });
-    const buttons = mayWrite() && actions(action("Clear", askToClear), edit.clash && action("Keep", keep));
+    const buttons = mayEdit() && actions(action("Clear", askToClear), edit.clash && action("Keep", keep));
     return editLines(table, shown, [stateOf(shown)], [`${edit.version}`, buttons]);
   };
 
@@ -74,7 +74,7 @@ export function editsTab(table, onlyClashes, left) {
         choice(element("input", { type: "checkbox", defaultChecked: onlyClashes, onInput }), "Only clashes"),
         actions(
           table.version > listedAt && button("Show the latest", () => pages.restart(), { class: "primary" }),
-          mayWrite() &&
+          mayEdit() &&
             button(onlyClashes ? "Clear all clashes" : "Clear all", clearEverything, {
               disabled: pages.isLoading || edits.length === 0,
             }),

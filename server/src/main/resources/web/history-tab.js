@@ -7,7 +7,7 @@ import { offerExport } from "./export.js";
 import { brief, count, time } from "./format.js";
 import { Paged } from "./latest.js";
 import { restoreVersion, undoUpload } from "./restore.js";
-import { mayWrite } from "./session.js";
+import { mayEdit, mayWrite } from "./session.js";
 import { changesText } from "./upload-report.js";
 
 const COMMITS_PER_PAGE = 50;
@@ -66,7 +66,7 @@ export function historyTab(table) {
           mayWrite() &&
           version < newest &&
           action("Restore", () => reloadAfter(restoreVersion(table, version, newest))),
-        mayWrite() && upload && isUndoable && action("Undo", () => reloadAfter(undoUpload(table, upload))),
+        mayEdit() && upload && isUndoable && action("Undo", () => reloadAfter(undoUpload(table, upload))),
       ),
     );
   };
@@ -88,7 +88,7 @@ export function historyTab(table) {
         actions(
           unseen > 0 &&
             button(`Show ${count(unseen, "new version")}`, () => pages.restart(), { key: "news", class: "primary" }),
-          mayWrite() &&
+          mayEdit() &&
             isHidden &&
             button(`Undo the file of version ${undoable.version}`, () =>
               reloadAfter(undoUpload(table, undoable.upload)),

@@ -7,7 +7,7 @@ import { count } from "./format.js";
 import { field, form, input, select } from "./forms.js";
 import { MATCHES } from "./keys.js";
 import { Latest } from "./latest.js";
-import { isAdmin, mayWrite } from "./session.js";
+import { isAdmin, mayManage, mayWrite } from "./session.js";
 import { state } from "./store.js";
 import { forgetTenant, link, meetTenant, Table, tenantPath } from "./table.js";
 import { startUpload } from "./table-page.js";
@@ -62,7 +62,7 @@ export async function tablesPage(tenant) {
         heading(
           "Tables",
           isAdmin() && button("Delete tenant", () => deleteTenant(tenant)),
-          isAdmin() && element("a", { href: `#/tokens/${encodeURIComponent(tenant)}`, class: "button" }, "Tokens"),
+          mayManage() && element("a", { href: `#/tokens/${encodeURIComponent(tenant)}`, class: "button" }, "Tokens"),
           mayWrite() && button("New table", () => createTable(tenant), NEW),
         ),
         tables.length > 0 ? [list(), hint()] : emptyState("No tables yet", hint()),

@@ -15,7 +15,7 @@ import { meansItsSpaces } from "./row-edits.js";
 import { MAX_PAGE_ROWS, readScreen } from "./row-pages.js";
 import { READS_PER_STRETCH } from "./row-search.js";
 import { RowWrites } from "./row-writes.js";
-import { mayWrite } from "./session.js";
+import { mayEdit } from "./session.js";
 import { state } from "./store.js";
 import { messageOf } from "./words.js";
 
@@ -59,7 +59,7 @@ export class RowsTab {
         remove: (key, seen) => writes.remove(key, seen),
         sort: (column) => this.#sort(column),
       },
-      mayWrite(),
+      mayEdit(),
     );
     this.#drafts = new Drafts(
       async (shape, row) => (await meansItsSpaces(table, shape, row)) && writes.add(keyOf(shape, row), row),
@@ -198,7 +198,7 @@ export class RowsTab {
         ),
         screen?.query && !screen.unlisted && !isAllSearched(screen) && this.#searchButton(screen),
         pager(this),
-        mayWrite() &&
+        mayEdit() &&
           button("Add row", () => screen && this.#drafts.begin(screen, []), {
             class: "primary add-row",
             "aria-keyshortcuts": "n",
@@ -221,7 +221,7 @@ export class RowsTab {
   }
 
   #uploadLink() {
-    return mayWrite() && element("a", { href: this.#table.link("upload") }, "Upload a file");
+    return mayEdit() && element("a", { href: this.#table.link("upload") }, "Upload a file");
   }
 
   /** @param {Screen} screen */
@@ -232,7 +232,7 @@ export class RowsTab {
     return emptyState(
       `${none} ${unlisted ? "has the key" : "holds"} “${brief(query)}”`,
       search?.cursor && paragraph("No row at all has it as its key."),
-      mayWrite() &&
+      mayEdit() &&
         button("Add a row with this key", () => this.#drafts.begin(screen, typedKeyCells(screen, this.#wanted.query))),
     );
   }

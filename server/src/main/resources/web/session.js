@@ -24,8 +24,19 @@ export function isAdmin() {
   return app.grant?.access === "admin";
 }
 
+/** Whether it may make and revoke its tenant's tokens. */
+export function mayManage() {
+  return isAdmin() || app.grant?.access === "manage";
+}
+
+/** Whether it may make, restore and drop tables, and change their columns and settings. */
 export function mayWrite() {
-  return isAdmin() || app.grant?.access === "write";
+  return mayManage() || app.grant?.access === "write";
+}
+
+/** Whether it may change rows: by hand, by a file, or by an undo. */
+export function mayEdit() {
+  return mayWrite() || app.grant?.access === "edit";
 }
 
 /**

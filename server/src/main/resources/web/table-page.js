@@ -8,7 +8,7 @@ import { offerExport } from "./export.js";
 import { count } from "./format.js";
 import { historyTab } from "./history-tab.js";
 import { RowsTab } from "./rows-tab.js";
-import { mayWrite } from "./session.js";
+import { mayEdit, mayWrite } from "./session.js";
 import { SettingsTab } from "./settings-tab.js";
 import { Table } from "./table.js";
 import { poll } from "./timing.js";
@@ -66,7 +66,8 @@ export async function tablePage(tenant, name, wantedTab, left) {
     Rows: () => new RowsTab(table, left),
     History: () => historyTab(table),
     Edits: () => editsTab(table, onlyClashes, left),
-    ...(mayWrite() && { Upload: () => uploads.shownUntil(left), Settings: () => new SettingsTab(table) }),
+    ...(mayEdit() && { Upload: () => uploads.shownUntil(left) }),
+    ...(mayWrite() && { Settings: () => new SettingsTab(table) }),
   };
   const labels = Object.keys(tabs);
   const current = labels.find((label) => label.toLowerCase() === (onlyClashes ? "edits" : wantedTab)) ?? "Rows";
@@ -75,7 +76,7 @@ export async function tablePage(tenant, name, wantedTab, left) {
   return {
     draw: () => element("div", "stack table-page", top(table, labels, current), tab.draw()),
     typing: () => tab.typing?.(),
-    drop: mayWrite() ? { invitation: `Drop to upload into ${name}`, take } : undefined,
+    drop: mayEdit() ? { invitation: `Drop to upload into ${name}`, take } : undefined,
   };
 }
 

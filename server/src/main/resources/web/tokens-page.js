@@ -1,4 +1,4 @@
-// The admin's list of tokens: a tenant's, or all of them.
+// The list of tokens: a tenant's, or all of them.
 
 import { listAll, write } from "./api.js";
 import { confirm, inform, placeNote } from "./dialogs.js";
@@ -18,11 +18,18 @@ import { focusOn } from "./focus.js";
 import { time } from "./format.js";
 import { field, input, select } from "./forms.js";
 import { Latest } from "./latest.js";
+import { isAdmin } from "./session.js";
 import { state } from "./store.js";
 import { tenantPath } from "./table.js";
 import { toast } from "./toasts.js";
 
-const OF_TENANT = { write: "Read and write", read: "Read only" };
+const OF_TENANT = {
+  write: "Change rows, and make and drop tables",
+  edit: "Change rows only",
+  read: "Read only",
+};
+const OF_MANAGER = { manage: "All of that, and make tokens" };
+const LIFETIMES = { "": "Never", 86400: "In a day", 2592000: "In 30 days", 31536000: "In a year" };
 const OF_CLUSTER = { read: "Read every tenant", metrics: "Read metrics" };
 
 /** @param {string | null | undefined} tenant */
@@ -42,6 +49,8 @@ export async function tokensPage(tenant) {
       token.name ? element("strong", {}, token.name) : aside("unnamed"),
       ...(tenant ? [] : [token.tenant ?? aside("all")]),
       token.access,
+      token.tables?.join(", ") ?? aside("all"),
+      token.expires ? time(token.expires) : aside("never"),
       token.created && time(token.created),
       element("span", "muted", token.id),
       actions(
@@ -51,7 +60,7 @@ export async function tokensPage(tenant) {
         }),
       ),
     );
-  const headings = ["Name", ...(tenant ? [] : ["Tenant"]), "Access", "Created", "Id", ""];
+  const headings = ["Name", ...(tenant ? [] : ["Tenant"]), "Access", "Tables", "Expires", "Created", "Id", ""];
   await load();
   return {
     draw: () =>
@@ -69,11 +78,19 @@ export async function tokensPage(tenant) {
 
 /** @param {string} [tenant] */
 async function issue(tenant) {
-  const levels = tenant ? OF_TENANT : OF_CLUSTER;
-  const wanted = state({ name: "", access: Object.keys(levels)[0] });
+  const levels = tenant ? { ...OF_TENANT, ...(isAdmin() && OF_MANAGER) } : OF_CLUSTER;
+  const wanted = state({ name: "", access: Object.keys(levels)[0], tables: "", lifetime: "" });
+  const takesTables = () => tenant && wanted.access !== "manage";
   let secret = "";
   const action = async () => {
-    secret = (await write("POST", tokensPath(tenant), { body: { ...wanted }, expects: "token" })).token;
+    const tables = takesTables() ? wanted.tables.split(/[\s,]+/).filter(Boolean) : [];
+    const body = {
+      name: wanted.name,
+      access: wanted.access,
+      ...(tables.length > 0 && { tables }),
+      ...(wanted.lifetime && { expires_in: Number(wanted.lifetime) }),
+    };
+    secret = (await write("POST", tokensPath(tenant), { body, expects: "token" })).token;
   };
   const isIssued = await confirm({ title: "New token", accept: "Issue", action }, () => [
     placeNote(tenant || "all tenants"),
@@ -83,6 +100,8 @@ async function issue(tenant) {
       "The history shows it beside each change.",
     ),
     field("Access", select(wanted, "access", levels)),
+    takesTables() && field("Tables", input(wanted, "tables", { placeholder: "all" }), "Put commas between them."),
+    field("Expires", select(wanted, "lifetime", LIFETIMES)),
   ]);
   if (isIssued) showSecret(secret);
 }

@@ -28,7 +28,7 @@ interface Problem {
 interface Grant {
   token: string;
   tenant: string | null;
-  access: "read" | "write" | "admin";
+  access: "read" | "edit" | "write" | "manage" | "admin";
 }
 
 interface Token {
@@ -36,6 +36,8 @@ interface Token {
   name: string | null;
   tenant: string | null;
   access: string;
+  tables: string[] | null;
+  expires: string | null;
   created: string | null;
 }
 

@@ -4,7 +4,6 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -182,7 +181,12 @@ public final class Almanac implements AutoCloseable {
 
     /** @param name what listings and the history call the token, such as "nightly job" */
     public Token createToken(String tenant, Token.Access access, @Nullable String name) {
-        return createTokenAt(Call.tenantPath(tenant), access, name);
+        return createToken(tenant, TokenOptions.of(access).withName(name));
+    }
+
+    /** Needs the admin token, or one of that tenant with manage access. */
+    public Token createToken(String tenant, TokenOptions options) {
+        return createTokenAt(Call.tenantPath(tenant), options);
     }
 
     /** A token that reads every tenant, for enrichment. Needs the admin token. */
@@ -192,16 +196,18 @@ public final class Almanac implements AutoCloseable {
 
     /** A token of no tenant, which reads either every tenant or only metrics. Needs the admin token. */
     public Token createClusterToken(Token.Access access, @Nullable String name) {
-        return createTokenAt("/v1", access, name);
+        return createClusterToken(TokenOptions.of(access).withName(name));
     }
 
-    private Token createTokenAt(String scope, Token.Access access, @Nullable String name) {
-        String label = access.name().toLowerCase(Locale.ROOT);
-        Map<String, String> body = name == null ? Map.of("access", label) : Map.of("access", label, "name", name);
-        return new Token(transport.json(Call.write("POST", scope + "/tokens").json(body), "token"));
+    public Token createClusterToken(TokenOptions options) {
+        return createTokenAt("/v1", options);
     }
 
-    /** A tenant's tokens that are not revoked. Needs the admin token. */
+    private Token createTokenAt(String scope, TokenOptions options) {
+        return new Token(transport.json(Call.write("POST", scope + "/tokens").json(options.json()), "token"));
+    }
+
+    /** A tenant's tokens that have not ended. Needs the admin token, or manage access. */
     public Page<TokenSummary> tokens(String tenant, Paging paging) {
         return tokens(() -> Call.get(Call.tenantPath(tenant) + "/tokens"), paging);
     }

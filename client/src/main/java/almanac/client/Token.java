@@ -6,7 +6,11 @@ public record Token(JsonTree json) implements Reply {
         READ,
         WRITE,
         /** Only {@code /metrics}, and only for a token of no tenant. */
-        METRICS
+        METRICS,
+        /** Changes rows, by edits, uploads and undo, but no table's columns or settings. */
+        EDIT,
+        /** As {@code WRITE}, and makes, lists and revokes its tenant's tokens. */
+        MANAGE
     }
 
     /** Names the token in the history, and revokes it. */

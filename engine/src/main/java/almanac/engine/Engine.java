@@ -106,7 +106,8 @@ public final class Engine {
         History history = new History(node);
         tenants = new Tenants(node);
         revocations = new Revocations(node.scheduler(), node.catalog(), node.members(), node.calls());
-        tokens = new Tokens(node.scheduler(), node.catalog(), revocations, adminToken);
+        tokens = new Tokens(
+                node.scheduler(), node.catalog(), revocations, node.settings().idempotencyMillis(), adminToken);
         limits = new TenantLimits(node);
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);

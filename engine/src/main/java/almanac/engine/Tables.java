@@ -28,6 +28,7 @@ import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.LocalTables;
+import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Rates;
 import almanac.format.cells.Schema;
@@ -160,14 +161,15 @@ public final class Tables {
         return node.placement(name);
     }
 
-    public Page<Listed> list(String tenant, @Nullable String cursor, int limit) {
-        return list(tenant, cursor, limit, pointer -> pointer.get().exists());
+    public Page<Listed> list(String tenant, Grant reader, @Nullable String cursor, int limit) {
+        return list(tenant, reader, cursor, limit, pointer -> pointer.get().exists());
     }
 
     /** Only the settings in its base tell a dropped table from one of an earlier tenant of that name. */
-    public Page<Listed> listDropped(String tenant, @Nullable String cursor, int limit) {
+    public Page<Listed> listDropped(String tenant, Grant reader, @Nullable String cursor, int limit) {
         return list(
                 tenant,
+                reader,
                 cursor,
                 Math.min(limit, DROPPED_PER_PAGE),
                 pointer -> !pointer.get().exists()
@@ -187,9 +189,10 @@ public final class Tables {
     }
 
     private Page<Listed> list(
-            String tenant, @Nullable String cursor, int limit, Predicate<Versioned<Pointer>> isWanted) {
+            String tenant, Grant reader, @Nullable String cursor, int limit, Predicate<Versioned<Pointer>> isWanted) {
         node.catalog().sync();
         Stream<Listed> tables = node.catalog().stream(Pointer.FAMILY, tenant + "/", cursor == null ? "" : cursor)
+                .filter(pointer -> reader.covers(pointer.name().substring(tenant.length() + 1)))
                 .filter(isWanted)
                 .map(pointer -> new Listed(
                         pointer.name().substring(tenant.length() + 1),

@@ -7,6 +7,8 @@ import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.Text;
 import almanac.client.Almanac;
 import almanac.client.Token;
+import almanac.client.TokenOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -90,28 +92,42 @@ public final class AccessCommands {
             description = {"Make a token.", "Prints only the token, which is never shown again."},
             footer = {
                 "  export ALMANAC_TOKEN=$(almanac token create acme --access write --name 'nightly job')",
+                "  almanac token create acme --access edit --tables prices,hosts --expires-in 86400",
                 "  almanac token create --all-tenants"
             })
     static final class CreateToken extends ClientCommand {
         @Mixin
         Scope scope = new Scope();
 
-        @Option(names = "--access", paramLabel = "read|write|metrics", description = "What it may do. Default: read.")
+        @Option(
+                names = "--access",
+                paramLabel = "read|edit|write|manage|metrics",
+                description = "What it may do. Default: read.")
         Token.Access access = Token.Access.READ;
 
         @Option(names = "--name", paramLabel = "NAME", description = "What listings and the history call it.")
         @Nullable
         String name;
 
+        @Option(names = "--tables", split = ",", paramLabel = "TABLE", description = "It is only for these tables.")
+        @Nullable
+        List<String> tables;
+
+        @Option(names = "--expires-in", paramLabel = "SECONDS", description = "After so long it is as if revoked.")
+        @Nullable
+        Long seconds;
+
         @Override
         protected Exit run(Almanac almanac) {
             String tenant = access == Token.Access.METRICS ? scope.tenant : scope.tenant();
-            if (tenant == null && access == Token.Access.WRITE) {
+            if (tenant == null && access != Token.Access.READ && access != Token.Access.METRICS) {
                 throw new Failure(Exit.USAGE, "a token for all tenants can only read");
             }
-            Token token = tenant == null
-                    ? almanac.createClusterToken(access, name)
-                    : almanac.createToken(tenant, access, name);
+            TokenOptions options = TokenOptions.of(access)
+                    .withName(name)
+                    .withTables(tables)
+                    .withLifetime(seconds == null ? null : Duration.ofSeconds(seconds));
+            Token token = tenant == null ? almanac.createClusterToken(options) : almanac.createToken(tenant, options);
             output.result(token.json(), token::secret);
             output.remark("Keep it now: it is not shown again. To revoke it: almanac token revoke " + token.id() + " "
                     + (tenant == null ? "--all-tenants" : tenant));
@@ -121,7 +137,7 @@ public final class AccessCommands {
 
     @Command(
             name = "list",
-            description = "List the tokens that are not revoked.",
+            description = "List the tokens that are neither revoked nor expired.",
             footer = {"  almanac token list", "  almanac token list acme"})
     static final class ListTokens extends ClientCommand {
         @Parameters(arity = "0..1", paramLabel = "TENANT", description = "Only this tenant's.")

@@ -45,7 +45,7 @@ record Operation(String id, String method, String path, List<Parameter> paramete
     }
 
     boolean needsAdmin() {
-        return !description.at("/security/0/token/0").asString("read").matches("read|write");
+        return !description.at("/security/0/token/0").asString("read").matches("read|edit|write");
     }
 
     private static List<Operation> read() {

@@ -161,15 +161,21 @@ final class Draft implements AutoCloseable {
             if (!e.code().isRefusal()) {
                 throw e;
             }
-            if (e.code() == ErrorCode.UNAUTHORIZED || e.code() == ErrorCode.TENANT_CHANGED) {
-                // It leaves the key free for another writer. The swap still proves that no earlier try has landed.
-                changed = true;
-                return new Outcome.Refused(e.problem());
+            if (e.code() == ErrorCode.UNAUTHORIZED
+                    || e.code() == ErrorCode.FORBIDDEN
+                    || e.code() == ErrorCode.TENANT_CHANGED) {
+                return turnAway(e);
             }
             outcome = new Outcome.Refused(e.problem());
         }
         remember(key, new Remembered(request, outcome));
         return outcome;
+    }
+
+    /** A refusal that leaves the key free for another writer. The swap still proves that no earlier try has landed. */
+    Outcome turnAway(AlmanacException refusal) {
+        changed = true;
+        return new Outcome.Refused(refusal.problem());
     }
 
     /** As {@link #once}, for a request that is not in a batch, and whose outcome has not been read. */
@@ -181,7 +187,8 @@ final class Draft implements AutoCloseable {
     /** Throws if the writer's token is revoked. Otherwise the swap fails if it is by then, whatever the mirror says. */
     void authorize(String token) {
         if (Token.isIssued(token) && !authorized.contains(token)) {
-            transaction.require(Token.unrevoked(node.catalog(), token));
+            transaction.require(
+                    Token.unrevoked(node.catalog(), token, node.scheduler().wallMillis()));
             authorized.add(token);
         }
     }

@@ -11,6 +11,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.EditRights;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
@@ -74,6 +75,7 @@ final class UploadOperations {
         Request request = asked.request();
         if (asked.resumable()) {
             return draft.onceAlone(request, () -> {
+                authorize(asked);
                 Upload upload = opened(asked, table.version());
                 upload.checks().checkOpening(table, history);
                 return record(upload);
@@ -91,6 +93,11 @@ final class UploadOperations {
         Remembered own = draft.outcome(ownKey);
         if (own != null) {
             return own.outcome();
+        }
+        try {
+            authorize(asked);
+        } catch (AlmanacException refusal) {
+            return draft.turnAway(refusal);
         }
         long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
@@ -265,7 +272,7 @@ final class UploadOperations {
         Upload upload = commit.upload();
         Run change;
         try {
-            upload.tokens().forEach(draft::authorize);
+            authorize(upload);
             change = commit.export().entries(node, upload, table, ObjectStore.Lane.PROMPT);
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
@@ -284,8 +291,18 @@ final class UploadOperations {
     }
 
     private void check(Upload upload, Replacement replacement) {
-        upload.tokens().forEach(draft::authorize);
+        authorize(upload);
         upload.checks().check(table, replacement);
+        if (EditRights.bind(node.catalog(), upload)) {
+            EditRights.checkColumns(table, replacement);
+        }
+    }
+
+    private void authorize(Upload upload) {
+        upload.tokens().forEach(draft::authorize);
+        if (EditRights.bind(node.catalog(), upload)) {
+            EditRights.checkOptions(upload.options(), upload.plan(), table, placement.settings(), node.settings());
+        }
     }
 
     private Prepared catchUp(Prepared work) {

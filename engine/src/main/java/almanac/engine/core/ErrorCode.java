@@ -16,7 +16,7 @@ public enum ErrorCode {
     INVALID_BASE(400, "The table has not reached the version given as `base`."),
     MISSING_PART(400, "The saved parts are not those that the commit counts."),
     DIGEST_MISMATCH(400, "The body was damaged on its way. Send it again with the same idempotency key."),
-    UNAUTHORIZED(401, "The token is missing, wrong, revoked or suspended."),
+    UNAUTHORIZED(401, "The token is missing, wrong, revoked, expired or suspended."),
     FORBIDDEN(403, "The token may not do this."),
     NOT_FOUND(404, "There is no such path or token."),
     TENANT_NOT_FOUND(404, "There is no such tenant."),

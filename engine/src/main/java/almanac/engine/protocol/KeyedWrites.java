@@ -41,7 +41,7 @@ public final class KeyedWrites {
         if (earlier != null && earlier.isFinal()) {
             return unlessRefused(earlier.replayFor(request));
         }
-        Token.unrevoked(node.catalog(), request.token());
+        Token.unrevoked(node.catalog(), request.token(), node.scheduler().wallMillis());
         return null;
     }
 
@@ -100,7 +100,8 @@ public final class KeyedWrites {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Transaction transaction = new Transaction();
             if (Token.isIssued(request.token())) {
-                transaction.require(Token.unrevoked(node.catalog(), request.token()));
+                transaction.require(Token.unrevoked(
+                        node.catalog(), request.token(), node.scheduler().wallMillis()));
             }
             Outcome outcome = plan.apply(transaction);
             if (node.catalog().swap(transaction) || hasLanded.getAsBoolean()) {

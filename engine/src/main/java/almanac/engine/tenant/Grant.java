@@ -1,29 +1,70 @@
 package almanac.engine.tenant;
 
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a token may do. {@code tenant} is null if it covers them all. */
-public record Grant(String token, @Nullable String tenant, Access access) {
-    public static final Grant ADMIN = new Grant("admin", null, Access.ADMIN);
+/**
+ * What a token may do.
+ *
+ * @param tenant null if it covers them all
+ * @param tables null if it covers all of the tenant's
+ * @param expiresMillis null if it lasts until it is revoked
+ * @param madeBy the id of the token that made it, unless that was the admin's
+ */
+public record Grant(
+        String token,
+        @Nullable String tenant,
+        Access access,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> tables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresMillis,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String madeBy) {
+    public static final Grant ADMIN = admin();
 
     /** Each includes those before it. */
     public enum Access {
         METRICS,
         READ,
+        /** Changes rows, but not what tables there are, their columns or their settings. */
+        EDIT,
         WRITE,
-        ADMIN
-    }
+        /** Also makes and revokes the tenant's tokens. */
+        MANAGE,
+        ADMIN;
 
-    public boolean allows(String ofTenant, Access wanted) {
-        return access.compareTo(wanted) >= 0 && (tenant == null || tenant.equals(ofTenant));
-    }
-
-    public void require(String ofTenant, Access wanted) {
-        if (!allows(ofTenant, wanted)) {
-            throw ErrorCode.FORBIDDEN.because(
-                    "This token lacks " + wanted.name().toLowerCase(Locale.ROOT) + " access here.");
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    static Grant admin() {
+        return new Grant("admin", null, Access.ADMIN, null, null, null);
+    }
+
+    /** For what belongs to the tenant as a whole. A listing must also leave out the tables that it doesn't cover. */
+    public void require(String ofTenant, Access wanted) {
+        if (access.compareTo(wanted) < 0 || (tenant != null && !tenant.equals(ofTenant))) {
+            throw ErrorCode.FORBIDDEN.because("This token lacks " + wanted.label() + " access here.");
+        }
+    }
+
+    public void require(String ofTenant, String table, Access wanted) {
+        require(ofTenant, wanted);
+        if (!covers(table)) {
+            throw ErrorCode.FORBIDDEN.because(
+                    "This token is not for the table " + Problem.quote(table) + ". Use one that is.");
+        }
+    }
+
+    /** @param table its name within the tenant */
+    public boolean covers(String table) {
+        return tables == null || tables.contains(table);
+    }
+
+    boolean hasExpired(long wallMillis) {
+        return expiresMillis != null && wallMillis >= expiresMillis;
     }
 }

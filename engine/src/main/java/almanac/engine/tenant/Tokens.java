@@ -3,6 +3,7 @@ package almanac.engine.tenant;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -28,7 +29,6 @@ public final class Tokens {
     private static final String PREFIX = "alm_";
     private static final int ID_CHARS = 16;
     private static final int SECRET_CHARS = 48;
-    private static final int NAME_CHARS = 100;
     private static final int TOKENS_PER_SWAP = 500;
 
     /** Also most of one, as when it was copied badly. */
@@ -42,14 +42,16 @@ public final class Tokens {
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Revocations revocations;
+    private final long retryMillis;
 
     /** The current one first. There are two while it is rotated. */
     private volatile List<Admin> admins = List.of();
 
-    public Tokens(Scheduler scheduler, Catalog catalog, Revocations revocations, String adminToken) {
+    public Tokens(Scheduler scheduler, Catalog catalog, Revocations revocations, long retryMillis, String adminToken) {
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.revocations = revocations;
+        this.retryMillis = retryMillis;
         useAdminTokens(List.of(adminToken));
     }
 
@@ -57,8 +59,7 @@ public final class Tokens {
     public void useAdminTokens(List<String> tokens) {
         admins = tokens.stream()
                 .map(Sha256::of)
-                .map(hash -> requireNonNullElse(
-                        adminWith(hash), new Admin(hash, new Grant(Grant.ADMIN.token(), null, Grant.Access.ADMIN))))
+                .map(hash -> requireNonNullElse(adminWith(hash), new Admin(hash, Grant.admin())))
                 .toList();
     }
 
@@ -73,7 +74,9 @@ public final class Tokens {
         // By then the copies of an earlier tenant with the same name have stopped answering.
         Token known =
                 catalog.hasSynced() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
-        return known != null && known.works() && MessageDigest.isEqual(hash, known.hash()) ? known.grant() : null;
+        return known != null && known.works(scheduler.wallMillis()) && MessageDigest.isEqual(hash, known.hash())
+                ? known.grant()
+                : null;
     }
 
     /** Whether a grant that was recognised earlier still holds; any thread. */
@@ -86,14 +89,14 @@ public final class Tokens {
             return false;
         }
         Token known = catalog.get(Token.FAMILY, grant.token());
-        return known == null || known.works();
+        return known == null ? grant.madeBy() == null : known.works(scheduler.wallMillis());
     }
 
     /** For a request that has waited since its token was recognised; any thread. */
     public void requireStillHolds(Grant grant) {
         if (!stillHolds(grant)) {
             throw ErrorCode.UNAUTHORIZED.because(
-                    "The token was revoked or replaced while the request was under way. Send it again with a valid one.");
+                    "The token expired, or was revoked or replaced, while the request was under way. Send it again with a valid one.");
         }
     }
 
@@ -124,37 +127,42 @@ public final class Tokens {
                     isSuspended(token)
                             ? "The token is suspended, since the cluster was recovered from a backup."
                                     + " Ask the operator to run `almanac token resume`."
-                            : "The token is unknown or revoked. Send a valid one as a Bearer token.");
+                            : "The token is unknown, revoked or expired. Send a valid one as a Bearer token.");
         }
         return grant;
     }
 
     /**
-     * The idempotency key decides the id, and the secret is a hash of the admin token, the key and a stored salt. So a
-     * retry gets the same token from any node, though none stores it. A token without a tenant covers them all.
+     * The maker and the idempotency key decide the id, and the secret is a hash of the admin token, the key and a stored salt. So a
+     * retry gets the same token from any node, though none stores it, and no other maker gets it.
      *
      * @param salt fresh random text from a secure source
      */
-    public Issued issue(
-            @Nullable String tenant, Grant.Access access, @Nullable String name, String idempotencyKey, String salt) {
-        if (name != null) {
-            checkName(name);
-        }
-        String id = hashOf("token id/" + requireNonNullElse(tenant, "") + "/" + idempotencyKey, ID_CHARS);
-        Grant grant = new Grant(id, tenant, access);
+    public Issued issue(Grant maker, TokenOrder order, String idempotencyKey, String salt) {
+        String tenant = order.tenant();
+        boolean isOwn = Token.isIssued(maker.token());
+        String scope = isOwn ? "token id by/" + maker.token() : "token id/" + requireNonNullElse(tenant, "");
+        String id = hashOf(scope + "/" + idempotencyKey, ID_CHARS);
+        long now = scheduler.wallMillis();
+        Grant grant = order.grant(id, maker, now);
         byte[] hash = Sha256.of(derive(id, idempotencyKey, salt));
         catalog.update(transaction -> {
             Versioned<Token> record = catalog.read(Token.FAMILY, id);
             if (record.value() == null) {
+                authorize(maker, transaction);
                 if (tenant != null) {
                     transaction.require(Tenant.undeleted(catalog, tenant));
+                    if (isOwn) {
+                        TokenRoom.make(catalog, tenant, now, retryMillis, transaction);
+                    }
                 }
-                transaction.replace(record, new Token(grant, hash, false, salt, name, scheduler.wallMillis(), false));
+                transaction.replace(
+                        record, new Token(grant, hash, false, salt, order.name(), now, false, order.seconds(), null));
             }
         });
         Token stored = catalog.read(Token.FAMILY, id).get();
         String token = derive(id, idempotencyKey, stored.salt());
-        if (!stored.grant().equals(grant) || !Objects.equals(stored.name(), name)) {
+        if (!stored.order().equals(order) || !Objects.equals(stored.grant().madeBy(), grant.madeBy())) {
             throw ErrorCode.IDEMPOTENCY_KEY_REUSED.because(
                     "This Idempotency-Key made another token. Use a new key for each token.");
         }
@@ -168,16 +176,16 @@ public final class Tokens {
         return new Issued(id, token);
     }
 
-    /** Those that are not revoked, by id. */
+    /** Those that have not ended, by id. */
     public Page<Token> list(Predicate<Grant> wanted, @Nullable String cursor, int limit) {
         catalog.sync();
         Stream<Token> tokens = catalog.stream(Token.FAMILY, "", requireNonNullElse(cursor, ""))
                 .map(Versioned::get)
-                .filter(token -> !token.revoked() && wanted.test(token.grant()));
+                .filter(token -> !token.hasEnded(scheduler.wallMillis()) && wanted.test(token.grant()));
         return Page.of(tokens, limit, token -> token.grant().token());
     }
 
-    public void revoke(@Nullable String tenant, String id) {
+    public void revoke(Grant caller, @Nullable String tenant, String id) {
         catalog.update(transaction -> {
             Versioned<Token> record = catalog.read(Token.FAMILY, id);
             Token token = record.value();
@@ -185,7 +193,10 @@ public final class Tokens {
                 throw notFound(id);
             }
             if (!token.revoked()) {
-                transaction.replace(record, token.revoke());
+                if (!caller.token().equals(id)) {
+                    authorize(caller, transaction);
+                }
+                transaction.replace(record, token.revoke(scheduler.wallMillis()));
             }
         });
         revocations.announce(List.of(id));
@@ -204,7 +215,8 @@ public final class Tokens {
         ids.stream().gather(Gatherers.windowFixed(TOKENS_PER_SWAP)).forEach(some -> {
             catalog.update(transaction -> some.stream()
                     .map(id -> catalog.read(Token.FAMILY, id))
-                    .forEach(token -> transaction.replace(token, token.get().revoke())));
+                    .filter(token -> token.value() != null)
+                    .forEach(token -> transaction.replace(token, token.get().revoke(scheduler.wallMillis()))));
             revocations.announce(some);
         });
     }
@@ -222,7 +234,7 @@ public final class Tokens {
                 .gather(Gatherers.windowFixed(TOKENS_PER_SWAP))
                 .forEach(some -> catalog.update(transaction -> some.stream()
                         .map(id -> catalog.read(Token.FAMILY, id))
-                        .filter(token -> token.get().isSuspended())
+                        .filter(token -> token.value() != null && token.get().isSuspended())
                         .forEach(token -> transaction.replace(token, token.get().resume()))));
         return suspended.size();
     }
@@ -254,10 +266,9 @@ public final class Tokens {
         return PREFIX + id + "_" + hashOf(material, SECRET_CHARS);
     }
 
-    private static void checkName(String name) {
-        if (name.isBlank() || name.length() > NAME_CHARS || name.chars().anyMatch(Character::isISOControl)) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "A token's name is one line of 1 to " + NAME_CHARS + " characters.");
+    private void authorize(Grant caller, Transaction transaction) {
+        if (Token.isIssued(caller.token())) {
+            transaction.require(Token.unrevoked(catalog, caller.token(), scheduler.wallMillis()));
         }
     }
 

@@ -14,6 +14,7 @@ import almanac.engine.history.Reads;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.TokenOrder;
 import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -169,7 +170,7 @@ class FormerTablesTest {
             engine.tenantRemoval().delete(TENANT, new Caller("", "delete"));
             Scene.makeTenant(engine, TENANT);
             return engine.tokens()
-                    .issue(TENANT, Grant.Access.READ, null, "token", "salt")
+                    .issue(Grant.ADMIN, new TokenOrder(TENANT, Grant.Access.READ), "token", "salt")
                     .token();
         });
     }

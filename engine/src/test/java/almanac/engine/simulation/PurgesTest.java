@@ -14,6 +14,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.TokenOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -290,7 +291,7 @@ class PurgesTest {
             String token = scene.call(engine -> {
                 Scene.makeTenant(engine, tenant);
                 return engine.tokens()
-                        .issue(tenant, Grant.Access.WRITE, null, "token", "salt")
+                        .issue(Grant.ADMIN, new TokenOrder(tenant, Grant.Access.WRITE), "token", "salt")
                         .token();
             });
             scene.send(scene.upload(OTHER, "", "k,a", "k0,spared"));

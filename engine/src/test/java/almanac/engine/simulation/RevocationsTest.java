@@ -12,6 +12,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limit;
 import almanac.engine.protocol.Edit;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import java.util.List;
 import java.util.Map;
@@ -167,16 +168,67 @@ class RevocationsTest {
         });
     }
 
+    @Test
+    void managerThatIsRevokedMakesAndRevokesNoTokenWhateverItsNodeBelieved() {
+        Scene.small(scene -> {
+            Tokens.Issued other = issue(scene);
+            Grant manager = manager(scene);
+            revoke(scene, new Tokens.Issued(manager.token(), ""));
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> make(scene, manager, "key", null));
+            assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> {
+                        engine.tokens().revoke(manager, TABLE.tenant(), other.id());
+                        return true;
+                    }));
+        });
+    }
+
+    @Test
+    void tenantsOwnTokensAreBoundedAndThoseThatEndedLongAgoGiveWay() {
+        Scene.small(scene -> {
+            Grant manager = manager(scene);
+            Tokens.Issued first = make(scene, manager, "first", null);
+            Grant connected = scene.call(engine -> engine.tokens().authenticate(first.token()));
+            revoke(scene, first);
+            for (int made = 1; made < 1000; made++) {
+                make(scene, manager, "key" + made, made == 1 ? Long.valueOf(60) : null);
+            }
+            assertRefused(ErrorCode.STORAGE_FULL, () -> make(scene, manager, "next", null));
+
+            scene.passHours(25);
+            make(scene, manager, "next", null);
+            make(scene, manager, "after", null);
+            assertRefused(ErrorCode.STORAGE_FULL, () -> make(scene, manager, "last", null));
+            boolean holds = scene.call(engine -> engine.tokens().stillHolds(connected));
+            assertThat(holds).isFalse();
+        });
+    }
+
+    private static Grant manager(Scene scene) {
+        TokenOrder order = new TokenOrder(TABLE.tenant(), Grant.Access.MANAGE);
+        return scene.call(engine -> engine.tokens()
+                .authenticate(engine.tokens()
+                        .issue(Grant.ADMIN, order, "manager", "salt")
+                        .token()));
+    }
+
+    private static Tokens.Issued make(Scene scene, Grant maker, String key, Long seconds) {
+        TokenOrder order = new TokenOrder(TABLE.tenant(), Grant.Access.READ, null, null, seconds);
+        return scene.call(engine -> engine.tokens().issue(maker, order, key, "salt"));
+    }
+
     private static Tokens.Issued issue(Scene scene) {
-        Tokens.Issued token =
-                scene.call(engine -> engine.tokens().issue(TABLE.tenant(), Grant.Access.WRITE, null, "key", "salt"));
+        Tokens.Issued token = scene.call(engine ->
+                engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.WRITE), "key", "salt"));
         scene.outside.sleep(500);
         return token;
     }
 
     static void revoke(Scene scene, Tokens.Issued token) {
         scene.call(engine -> {
-            engine.tokens().revoke(TABLE.tenant(), token.id());
+            engine.tokens().revoke(Grant.ADMIN, TABLE.tenant(), token.id());
             return true;
         });
     }

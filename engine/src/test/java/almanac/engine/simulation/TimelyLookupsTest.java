@@ -17,6 +17,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
 import almanac.reference.KnownBug;
@@ -161,7 +162,8 @@ class TimelyLookupsTest {
             Machine alone = scene.cluster.machine("serve-1");
             Tokens.Issued token = scene.call(engine -> {
                 Scene.makeTenant(engine, TABLE.tenant());
-                return engine.tokens().issue(TABLE.tenant(), Grant.Access.READ, null, "token", "salt");
+                return engine.tokens()
+                        .issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "token", "salt");
             });
             scene.outside.sleep(1000);
             scene.isolate(alone);

@@ -11,6 +11,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Grant.Access;
 import almanac.engine.tenant.Token;
+import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
@@ -21,8 +22,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tenants and tokens. */
@@ -42,27 +46,28 @@ final class AccessRoutes {
                 Route.of(HttpMethod.GET, Route.TENANT + "/id", Route.Guard.READ, this::tenantId),
                 admin(HttpMethod.PUT, Route.TENANT, this::createTenant),
                 admin(HttpMethod.DELETE, Route.TENANT, this::deleteTenant).withWholeMap(),
-                admin(
+                manage(
                         HttpMethod.POST,
-                        Route.TENANT + "/tokens",
-                        exchange -> issue(exchange, exchange.tenant(), "read", "write")),
+                        "",
+                        exchange -> issue(exchange, exchange.tenant(), "read", "edit", "write", "manage")),
                 admin(HttpMethod.POST, "/v1/tokens", exchange -> issue(exchange, null, "read", "metrics")),
-                admin(HttpMethod.GET, Route.TENANT + "/tokens", exchange -> listTokens(exchange, exchange.tenant()))
+                manage(HttpMethod.GET, "", exchange -> listTokens(exchange, exchange.tenant()))
                         .taking(Route.PAGING),
                 admin(HttpMethod.GET, "/v1/tokens", exchange -> listTokens(exchange, null))
                         .taking(Route.PAGING)
                         .taking("all"),
                 admin(HttpMethod.POST, "/v1/tokens/resume", this::resume),
-                admin(
-                        HttpMethod.DELETE,
-                        Route.TENANT + "/tokens/{id}",
-                        exchange -> revoke(exchange, exchange.tenant())),
+                manage(HttpMethod.DELETE, "/{id}", exchange -> revoke(exchange, exchange.tenant())),
                 admin(HttpMethod.DELETE, "/v1/tokens/{id}", exchange -> revoke(exchange, null)),
                 Route.of(HttpMethod.GET, "/v1/whoami", Route.Guard.ANY_TOKEN, this::whoAmI));
     }
 
     private static Route admin(HttpMethod method, String path, Function<Exchange, CompletableFuture<Reply>> handler) {
         return Route.of(method, path, Route.Guard.ADMIN, handler);
+    }
+
+    private static Route manage(HttpMethod method, String path, Function<Exchange, CompletableFuture<Reply>> handler) {
+        return Route.of(method, Route.TENANT + "/tokens" + path, Route.Guard.MANAGE, handler);
     }
 
     private CompletableFuture<Reply> listTenants(Exchange exchange) {
@@ -104,15 +109,16 @@ final class AccessRoutes {
     }
 
     private CompletableFuture<Reply> issue(Exchange exchange, @Nullable String tenant, String... accesses) {
-        return exchange.withFields(List.of("access", "name"), body -> {
+        return exchange.withFields(List.of("access", "name", "tables", "expires_in"), body -> {
             Access access =
                     Access.valueOf(body.requiredOneOf("access", accesses).toUpperCase(Locale.ROOT));
             byte[] bytes = new byte[SALT_BYTES];
             random.nextBytes(bytes);
             String key = exchange.caller().idempotencyKey();
             String salt = HexFormat.of().formatHex(bytes);
-            String name = body.text("name");
-            return exchange.run(() -> tokensOf(tenant).issue(tenant, access, name, key, salt), Reply::json);
+            Set<String> tables = body.get("tables") == null ? null : Set.copyOf(body.texts("tables"));
+            TokenOrder order = new TokenOrder(tenant, access, body.text("name"), tables, body.number("expires_in"));
+            return scanning(exchange, () -> tokensOf(tenant).issue(exchange.grant(), order, key, salt), Reply::json);
         });
     }
 
@@ -120,9 +126,18 @@ final class AccessRoutes {
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         boolean all = exchange.options().flag("all", false);
-        return exchange.run(
+        return scanning(
+                exchange,
                 () -> tokensOf(tenant).list(grant -> all || Objects.equals(grant.tenant(), tenant), cursor, limit),
                 page -> exchange.page("tokens", page, AccessRoutes::listed));
+    }
+
+    /** A tenant's request goes over all tokens, so it waits for its turn. */
+    private static <T> CompletableFuture<Reply> scanning(
+            Exchange exchange, Supplier<T> task, Function<T, Reply> render) {
+        return exchange.grant().tenant() == null
+                ? exchange.run(task, render)
+                : exchange.inTurn(task).thenApplyAsync(render, exchange.capacity.workers());
     }
 
     private CompletableFuture<Reply> resume(Exchange exchange) {
@@ -143,25 +158,30 @@ final class AccessRoutes {
 
     private static Map<String, Object> listed(Token token) {
         Grant grant = token.grant();
-        Long created = token.createdMillis();
-        Map<String, Object> item = fields("id", grant.token(), "name", token.name(), "access", accessOf(grant));
-        item.put(
-                "created",
-                created == null ? null : Instant.ofEpochMilli(created).toString());
-        item.put("tenant", grant.tenant());
+        Map<String, Object> item =
+                fields("id", grant.token(), "name", token.name(), "created", time(token.createdMillis()));
+        putRights(grant, item);
+        item.put("made_by", grant.madeBy());
         item.put("suspended", token.isSuspended());
         return item;
     }
 
-    private static String accessOf(Grant grant) {
-        return grant.access().name().toLowerCase(Locale.ROOT);
+    private static void putRights(Grant grant, Map<String, Object> item) {
+        item.put("tenant", grant.tenant());
+        item.put("access", grant.access().label());
+        item.put("tables", grant.tables() == null ? null : new TreeSet<>(grant.tables()));
+        item.put("expires", time(grant.expiresMillis()));
+    }
+
+    private static @Nullable String time(@Nullable Long millis) {
+        return millis == null ? null : Instant.ofEpochMilli(millis).toString();
     }
 
     private CompletableFuture<Reply> revoke(Exchange exchange, @Nullable String tenant) {
         String id = exchange.path("{id}");
         return exchange.withoutFields(() -> exchange.run(
                 () -> {
-                    engine.tokens().revoke(tenant, id);
+                    engine.tokens().revoke(exchange.grant(), tenant, id);
                     return fields("id", id, "revoked", true);
                 },
                 Reply::json));
@@ -173,7 +193,8 @@ final class AccessRoutes {
         if (identity == null) {
             throw ErrorCode.UNAVAILABLE.because("This node is starting. Try again.");
         }
-        Map<String, Object> reply = fields("token", grant.token(), "tenant", grant.tenant(), "access", accessOf(grant));
+        Map<String, Object> reply = fields("token", grant.token());
+        putRights(grant, reply);
         reply.putAll(fields("cluster", identity.cluster(), "line", identity.line()));
         reply.put("idempotency_seconds", engine.node().settings().idempotencyMillis() / 1000);
         return completedFuture(Reply.json(reply));

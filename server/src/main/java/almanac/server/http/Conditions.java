@@ -21,8 +21,7 @@ final class Conditions {
     private Conditions() {}
 
     static void refuseUnsupported(Route route, MultiMap headers) {
-        if (route.method().equals(HttpMethod.GET)
-                || (route.guard() != Route.Guard.WRITE && route.guard() != Route.Guard.ADMIN)) {
+        if (route.isRead()) {
             return;
         }
         refuse(headers, RANGES, "A body is always whole. To send a file in pieces, upload it in parts.");

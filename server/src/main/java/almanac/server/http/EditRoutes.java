@@ -35,10 +35,10 @@ final class EditRoutes {
 
     List<Route> routes() {
         return inBothForms(
-                Route.of(HttpMethod.PUT, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PUT)),
-                Route.of(HttpMethod.PATCH, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PATCH)),
-                Route.of(HttpMethod.DELETE, ROW, Route.Guard.WRITE, this::delete),
-                Route.of(HttpMethod.POST, Route.TABLE + "/edits", Route.Guard.WRITE, this::batch));
+                Route.of(HttpMethod.PUT, ROW, Route.Guard.EDIT, exchange -> write(exchange, Edit.Op.PUT)),
+                Route.of(HttpMethod.PATCH, ROW, Route.Guard.EDIT, exchange -> write(exchange, Edit.Op.PATCH)),
+                Route.of(HttpMethod.DELETE, ROW, Route.Guard.EDIT, this::delete),
+                Route.of(HttpMethod.POST, Route.TABLE + "/edits", Route.Guard.EDIT, this::batch));
     }
 
     /** These routes, and for each at {@link #ROW} its twin at {@link #ROW_BY_OPTION}. */

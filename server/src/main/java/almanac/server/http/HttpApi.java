@@ -9,6 +9,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.engine.protocol.EditRights;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Grant.Access;
 import almanac.server.config.NodeConfig;
@@ -236,19 +237,25 @@ public final class HttpApi {
         Route route = entry.route();
         switch (route.guard()) {
             case NONE, ANY_TOKEN -> {}
-            case READ -> grant.require(exchange.path("{tenant}"), Access.READ);
-            case WRITE -> grant.require(exchange.path("{tenant}"), Access.WRITE);
+            case READ -> requireInPath(exchange, Access.READ);
+            case EDIT -> requireInPath(exchange, Access.EDIT);
+            case WRITE -> requireInPath(exchange, Access.WRITE);
+            case MANAGE -> requireInPath(exchange, Access.MANAGE);
             // No tenant has an empty name, so only a token for all tenants passes.
             case METRICS -> grant.require("", Access.METRICS);
             case ADMIN -> grant.require("", Access.ADMIN);
         }
         exchange.chargeTo(
                 switch (route.guard()) {
-                    case READ, WRITE -> exchange.path("{tenant}");
+                    case READ, EDIT, WRITE -> exchange.path("{tenant}");
+                    case MANAGE -> requireNonNullElse(grant.tenant(), OPERATOR);
                     case ANY_TOKEN -> requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);
                     default -> OPERATOR;
                 });
         exchange.readOptions();
+        if (grant.access() == Access.EDIT && exchange.options().flag(Route.ABANDON_HISTORY, false)) {
+            throw EditRights.lacking("pass " + Route.ABANDON_HISTORY);
+        }
         HistoryRoutes.refuseUnframedExport(route, exchange.request);
         Conditions.refuseUnsupported(route, exchange.request.headers());
         if (route.place().isBuilder() && exchange.request.version() == HttpVersion.HTTP_2) {
@@ -261,6 +268,15 @@ public final class HttpApi {
             exchange.onReply(engine.writesInHand().take(grant.token(), key));
         }
         return TenantCheck.before(exchange, engine.node().catalog(), () -> dispatch(exchange, route));
+    }
+
+    private static void requireInPath(Exchange exchange, Access wanted) {
+        Grant grant = exchange.grant();
+        if (grant.tables() != null && exchange.entry().segments().contains("{table}")) {
+            grant.require(exchange.path("{tenant}"), exchange.path("{table}"), wanted);
+        } else {
+            grant.require(exchange.path("{tenant}"), wanted);
+        }
     }
 
     private CompletableFuture<Reply> dispatch(Exchange exchange, Route route) {

@@ -96,7 +96,7 @@ final class LookupBatch {
             String tenant = lookup.requiredText("tenant");
             String table = lookup.requiredText("table");
             Keys keys = Keys.of(lookup.texts("keys"));
-            exchange.grant().require(tenant, Access.READ);
+            exchange.grant().require(tenant, table, Access.READ);
             if (replyBytes.get() > Allowance.MAX_REPLY_BYTES) {
                 throw Allowance.replyTooLarge();
             }

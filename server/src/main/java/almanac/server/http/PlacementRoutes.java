@@ -58,7 +58,11 @@ final class PlacementRoutes {
         Grant grant = exchange.grant();
         String named = exchange.options().text("table");
         TableName table = named == null ? null : TableName.parse(named);
-        grant.require(table != null ? table.tenant() : requireNonNullElse(grant.tenant(), ""), Access.READ);
+        if (table != null) {
+            grant.require(table.tenant(), table.table(), Access.READ);
+        } else {
+            grant.require(requireNonNullElse(grant.tenant(), ""), Access.READ);
+        }
         Long since = exchange.options().number("since");
         if (since != null && table != null) {
             throw ErrorCode.INVALID_REQUEST.because("Give 'table' or 'since', not both.");
@@ -114,7 +118,9 @@ final class PlacementRoutes {
     }
 
     private static Stream<Versioned<Placement>> readable(Catalog catalog, Grant grant) {
-        return catalog.stream(Placement.FAMILY, grant.tenant() == null ? "" : grant.tenant() + "/", "");
+        String prefix = grant.tenant() == null ? "" : grant.tenant() + "/";
+        return catalog.stream(Placement.FAMILY, prefix, "")
+                .filter(placement -> grant.covers(placement.name().substring(prefix.length())));
     }
 
     private static Map<String, List<String>> holders(Catalog catalog, Grant grant, @Nullable TableName only) {

@@ -39,12 +39,14 @@ record Route(
         }
     }
 
-    /** Who may call a route. {@code READ} and {@code WRITE} are rights to the tenant in the path. */
+    /** Who may call a route. From {@code READ} to {@code MANAGE} they are rights to the tenant and any table in the path. */
     enum Guard {
         NONE,
         ANY_TOKEN,
         READ,
+        EDIT,
         WRITE,
+        MANAGE,
         METRICS,
         ADMIN
     }

@@ -160,8 +160,8 @@ final class TableRoutes {
                 () -> {
                     engine.tenants().require(tenant);
                     return dropped
-                            ? engine.tables().listDropped(tenant, cursor, limit)
-                            : withActivity(tenant, engine.tables().list(tenant, cursor, limit));
+                            ? engine.tables().listDropped(tenant, exchange.grant(), cursor, limit)
+                            : withActivity(tenant, engine.tables().list(tenant, exchange.grant(), cursor, limit));
                 },
                 page -> exchange.page("tables", page, listed -> listed));
     }

@@ -85,29 +85,29 @@ final class UploadRoutes {
                         Route.of(
                                         HttpMethod.POST,
                                         Route.TABLE + "/replace",
-                                        Route.Guard.WRITE,
+                                        Route.Guard.EDIT,
                                         exchange -> inOneRequest(exchange, false))
                                 .taking(optionsAnd("as_edits", "same_as")),
                         Route.of(HttpMethod.GET, Route.TABLE + "/last-file", Route.Guard.READ, this::lastFile),
                         Route.of(
                                         HttpMethod.POST,
                                         Route.TABLE + "/merge",
-                                        Route.Guard.WRITE,
+                                        Route.Guard.EDIT,
                                         exchange -> inOneRequest(exchange, true))
                                 .taking(optionsAnd("same_as")),
-                        Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
+                        Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.EDIT, this::open)
                                 .taking(optionsAnd("as_edits", "mode")),
                         Route.of(HttpMethod.GET, Route.TABLE + "/uploads", Route.Guard.READ, this::list),
-                        Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart)
+                        Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.EDIT, this::putPart)
                                 .atAnyBuilder(),
-                        Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
-                        Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
+                        Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.EDIT, braids::addStrand),
+                        Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.EDIT, this::commit)
                                 .taking("wait", "same_as"),
                         Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
-                        Route.of(HttpMethod.DELETE, UPLOAD, Route.Guard.WRITE, this::abort),
+                        Route.of(HttpMethod.DELETE, UPLOAD, Route.Guard.EDIT, this::abort),
                         Route.of(HttpMethod.GET, UPLOAD + "/edits", Route.Guard.READ, this::edits)
                                 .taking(Route.PAGING),
-                        Route.of(HttpMethod.POST, UPLOAD + "/undo", Route.Guard.WRITE, this::undo),
+                        Route.of(HttpMethod.POST, UPLOAD + "/undo", Route.Guard.EDIT, this::undo),
                         Route.of(HttpMethod.POST, Route.TABLE + "/restore", Route.Guard.WRITE, this::restore)
                                 .taking("base", "on_conflict"))
                 .map(Route::atBuilder)

@@ -144,7 +144,7 @@ final class ReadCommands {
         AskedTable table = tables.named(command.array(), command.start(1), command.length(1));
         // Parsing a name that no table can have throws the reason.
         TableName name = table.name != null ? table.name : TableName.parse(command.text(1));
-        grant.require(name.tenant(), Access.READ);
+        grant.require(name.tenant(), name.table(), Access.READ);
         // A part is probed under its highest version, which would hide a lost one.
         engine.lookups().losses().refuse(name, minVersion);
         tables.renewTally(table);
@@ -162,7 +162,7 @@ final class ReadCommands {
             }
             if (part == null || !part.table.equals(table)) {
                 if (table.name != null) {
-                    grant.require(table.name.tenant(), Access.READ);
+                    grant.require(table.name.tenant(), table.name.table(), Access.READ);
                 }
                 tables.renewTally(table);
                 part = reads.partFor(table, 0);
