@@ -28,15 +28,21 @@ export function finding() {
 
   it("finds a large table's rows by any cell, and says how far it has looked", async () => {
     await openTable(numberedRows(100_500));
+    // As the pages of a table that is too large to search in one stretch.
+    const slow = /contains=nowhere/;
+    await page.route(slow, (route) =>
+      route.fulfill({ json: { version: 1, rows: [], progress: 0.43, next_cursor: "c" } }),
+    );
     await find("nowhere");
-    await see("None of the first 100,000 rows holds “nowhere”");
+    await see("No row in the first 43% of the table holds “nowhere”");
+    await page.unroute(slow);
+    await page.route(slow, (route) => route.continue({ url: route.request().url().replace("cursor=c", "cursor=") }));
     await button("Search further").click();
     await see("No row holds “nowhere”");
     await find("V777");
-    await see(/rows among the first/);
+    await see(/rows in the first \d+% of the table/);
     assert.equal(await page.getByRole("gridcell", { name: /^v777/ }).count(), 100);
     await button("Next page").click();
-    await button("Search further").click();
     await see(/^111 rows$/);
     assert.equal(await page.getByRole("gridcell", { name: /^v777/ }).count(), 11);
   });

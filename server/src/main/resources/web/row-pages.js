@@ -4,7 +4,7 @@
 import { hasCode, readPage } from "./api.js";
 import { cellOf, count, number } from "./format.js";
 import { isOwnRow, keyColumnsOf, keyOf, rowsByKey } from "./keys.js";
-import { holds, READS_PER_STRETCH, searchOn } from "./row-search.js";
+import { holds, READS_PER_STRETCH, searchedPart, searchOn } from "./row-search.js";
 import { pause } from "./timing.js";
 
 export const MAX_PAGE_ROWS = 100;
@@ -168,7 +168,7 @@ async function ofSearch(table, description, wanted, shown, outdated) {
     ...byKey,
     ...(await ownRows(table, description, keys.slice(start, start + size))),
     index,
-    caption: search.cursor ? `${found} among the first ${number(search.rows)}` : found,
+    caption: search.cursor ? `${found} in ${searchedPart(search)}` : found,
     hasNext: keys.length > start + size,
     search,
   };

@@ -3,14 +3,12 @@
 import { readPage } from "./api.js";
 import { keyOf } from "./keys.js";
 
-const ROWS_PER_READ = 10_000;
-const CELLS_PER_READ = 100_000;
 export const READS_PER_STRETCH = 10;
 
 /**
  * @typedef {object} Search
  * @property {string[]} keys of the rows that held the text
- * @property {number} rows how many were looked at
+ * @property {number} progress the share of the table that was looked at
  * @property {number} reads
  * @property {number} version that they are of
  * @property {string | null} cursor null at the table's end
@@ -35,16 +33,19 @@ export function holds(row, query) {
  * @returns {Promise<Search>}
  */
 export async function searchOn(table, query, soFar, enough, outdated) {
-  const limit = Math.min(ROWS_PER_READ, Math.ceil(CELLS_PER_READ / (table.description?.columns.length ?? 1)));
   let search = soFar;
   while (!search || (search.cursor && search.keys.length < enough.keys && search.reads < enough.reads)) {
     outdated.throwIfAborted();
-    const { keys = [], rows = 0, reads = 0, cursor = null } = search ?? {};
+    const { keys = [], reads = 0, cursor = null } = search ?? {};
     /** @type {RowPage} */
-    const page = await readPage(`${table.path}/rows`, "rows", { cursor, limit });
+    const page = await readPage(`${table.path}/rows`, "rows", {
+      contains: query,
+      cursor,
+      limit: enough.keys - keys.length,
+    });
     search = {
-      keys: [...keys, ...page.rows.filter((row) => holds(row, query)).map((row) => keyOf(page, row))],
-      rows: rows + page.rows.length,
+      keys: [...keys, ...page.rows.map((row) => keyOf(page, row))],
+      progress: page.progress,
       reads: reads + 1,
       version: page.version,
       cursor: page.next_cursor,
@@ -52,3 +53,6 @@ export async function searchOn(table, query, soFar, enough, outdated) {
   }
   return search;
 }
+
+export const searchedPart = (/** @type {Search} */ { progress }) =>
+  `the first ${Math.ceil(100 * progress)}% of the table`;

@@ -5,7 +5,7 @@ import { confirm } from "./dialogs.js";
 import { actions, button, element, emptyState, errorNote, pager, paragraph } from "./dom.js";
 import { Drafts } from "./draft-row.js";
 import { afterWaiting, focusOn } from "./focus.js";
-import { brief, count } from "./format.js";
+import { brief } from "./format.js";
 import { form, input } from "./forms.js";
 import { Grid } from "./grid.js";
 import { marksOf } from "./held-edits.js";
@@ -13,7 +13,7 @@ import { keyColumnsOf, keyOf, typedKeyCells } from "./keys.js";
 import { Latest } from "./latest.js";
 import { meansItsSpaces } from "./row-edits.js";
 import { MAX_PAGE_ROWS, readScreen } from "./row-pages.js";
-import { READS_PER_STRETCH } from "./row-search.js";
+import { READS_PER_STRETCH, searchedPart } from "./row-search.js";
 import { RowWrites } from "./row-writes.js";
 import { mayEdit } from "./session.js";
 import { state } from "./store.js";
@@ -228,7 +228,7 @@ export class RowsTab {
   #noRows(screen) {
     const { query, search, unlisted } = screen;
     if (!query) return unlisted ? null : emptyState("No rows yet", this.#uploadLink());
-    const none = search?.cursor ? `None of the first ${count(search.rows, "row")}` : "No row";
+    const none = search?.cursor ? `No row in ${searchedPart(search)}` : "No row";
     return emptyState(
       `${none} ${unlisted ? "has the key" : "holds"} “${brief(query)}”`,
       search?.cursor && paragraph("No row at all has it as its key."),

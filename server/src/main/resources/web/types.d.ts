@@ -71,6 +71,7 @@ interface RowPage {
   match: Match;
   columns: string[];
   rows: Row[];
+  progress: number;
   next_cursor: string | null;
 }
 

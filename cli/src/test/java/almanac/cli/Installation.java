@@ -35,7 +35,7 @@ public record Installation(Path home) {
         }
     }
 
-    record Running(Process process, Path out, Path err) {
+    public record Running(Process process, Path out, Path err) {
         Result finish() throws IOException, InterruptedException {
             if (!process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES)) {
                 process.destroy();
@@ -83,7 +83,7 @@ public record Installation(Path home) {
         return start(Map.of(), arguments);
     }
 
-    Running start(Map<String, String> variables, String arguments) throws IOException {
+    public Running start(Map<String, String> variables, String arguments) throws IOException {
         return launch(variables, "exec bin/almanac " + arguments);
     }
 

@@ -300,9 +300,14 @@ public final class Table {
 
     /** Every row, in no useful order, with all pages from one version. */
     public Page<Map<String, String>> rows(Paging paging) {
+        return rows(Selection.ALL, paging);
+    }
+
+    /** A page takes bounded work, so it may be empty and still have a next. {@link Page#all()} goes through them all. */
+    public Page<Map<String, String>> rows(Selection selection, Paging paging) {
         return Page.read(
                 transport,
-                () -> Call.get(path + "/rows").lengthy(),
+                () -> selection.applyTo(Call.get(path + "/rows")).lengthy(),
                 paging,
                 "rows",
                 row -> Json.row(row).orElseThrow());
@@ -333,26 +338,39 @@ public final class Table {
 
     /** Streams the latest version. The caller closes it. */
     public Export export() {
-        return export(Call.get(path + "/export"), "csv");
+        return export(Selection.ALL);
     }
 
     public Export export(long version) {
-        return export(Call.get(path + "/export").option("version", version), "csv");
+        return export(Selection.ALL.atVersion(version));
+    }
+
+    public Export export(Selection selection) {
+        return export(selection, "csv");
     }
 
     /** As {@link #export()}, as Parquet whose columns are all strings. */
     public Export exportParquet() {
-        return export(Call.get(path + "/export").option("format", "parquet"), "parquet");
+        return exportParquet(Selection.ALL);
     }
 
     public Export exportParquet(long version) {
-        return export(Call.get(path + "/export").option("format", "parquet").option("version", version), "parquet");
+        return exportParquet(Selection.ALL.atVersion(version));
     }
 
-    private Export export(Call call, String extension) {
+    public Export exportParquet(Selection selection) {
+        return export(selection, "parquet");
+    }
+
+    private Export export(Selection selection, String format) {
+        Call call =
+                selection.applyTo(Call.get(path + "/export")).option("format", format.equals("csv") ? null : format);
         Response response = transport.send(call.streamed());
         long version = response.headers().firstValueAsLong("Almanac-Version").orElseThrow();
-        return new Export(version, name.table() + ".v" + version + "." + extension, response.stream());
+        return new Export(
+                version,
+                name.table() + (selection.isWhole() ? "" : ".selection") + ".v" + version + "." + format,
+                response.stream());
     }
 
     /** Commits exactly that version's rows and columns as a new version. */

@@ -10,6 +10,7 @@ import almanac.cli.terminal.Text;
 import almanac.cli.upload.ExportSources;
 import almanac.client.AlmanacClientException;
 import almanac.client.Export;
+import almanac.client.Selection;
 import almanac.client.Table;
 import almanac.engine.core.FileFormat;
 import almanac.server.disk.Disk;
@@ -27,6 +28,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -46,7 +48,9 @@ import picocli.CommandLine.Option;
             "  almanac export acme/prices > prices.csv",
             "  almanac export acme/prices -o .            # writes prices.v455.csv, which `upload` knows the base of",
             "  almanac export acme/prices --version 400 -o old.csv.gz",
-            "  almanac export acme/prices -o prices.parquet"
+            "  almanac export acme/prices -o prices.parquet",
+            "  almanac export acme/hosts --where team:red --columns host,owner",
+            "  almanac export acme/hosts --follow -o /etc/vector/hosts.csv"
         })
 public final class ExportCommand extends TableCommand {
     @Option(names = "--version", paramLabel = "N", description = "The version. Default: the latest.")
@@ -66,19 +70,63 @@ public final class ExportCommand extends TableCommand {
     FileFormat format;
 
     @Option(
+            names = "--where",
+            paramLabel = "COLUMN:VALUE",
+            description = "Only rows whose cell is exactly that. May be repeated.")
+    List<String> wheres = List.of();
+
+    @Option(names = "--contains", paramLabel = "TEXT", description = "Only rows with that in any cell, in any case.")
+    @Nullable
+    String contained;
+
+    @Option(names = "--columns", paramLabel = "A,B", description = "Only these columns, in this order.")
+    List<String> columns = List.of();
+
+    @Option(
+            names = "--follow",
+            description = "Keep running, and replace the file in one step whenever the table has changed.")
+    boolean follows;
+
+    @Option(
+            names = "--every",
+            paramLabel = "SECONDS",
+            description = "With --follow, the least pause between two exports. Default: 5.")
+    long pauseSeconds = 5;
+
+    @Option(
             names = {"-q", "--quiet"},
             description = "Show no progress.")
     boolean quiet;
 
     @Override
-    protected Exit run(Table table) throws IOException {
+    protected Exit run(Table table) throws IOException, InterruptedException {
+        if (!follows) {
+            export(table);
+        } else if (path == null
+                || isStandardOutput(path)
+                || (Files.exists(path) && !Files.isRegularFile(path))
+                || version != null
+                || pauseSeconds < 1) {
+            throw new Failure(
+                    Exit.USAGE, "--follow needs a file's name after -o, no --version, and a pause of 1 s or more");
+        } else {
+            quiet = true;
+            new Following(table, output, Duration.ofSeconds(pauseSeconds)).run(() -> export(table));
+        }
+        return Exit.OK;
+    }
+
+    /** Returns the version. */
+    private long export(Table table) throws IOException {
         try (Export export = open(table)) {
-            note(table, export);
+            if (!follows && wheres.isEmpty() && contained == null && columns.isEmpty()) {
+                note(table, export);
+            }
             if (path == null || isStandardOutput(path)) {
                 // System.out would hide a full disk or a closed pipe.
                 quiet = true;
                 write(export, new FileOutputStream(FileDescriptor.out));
-                return Exit.OK;
+                return export.version();
             }
             Path file = Files.isDirectory(path) ? path.resolve(export.fileName()) : path;
             if (Files.isDirectory(path) && Files.exists(file)) {
@@ -89,7 +137,7 @@ public final class ExportCommand extends TableCommand {
             output.result(
                     Map.of("version", export.version(), "file", file.toString(), "bytes", bytes),
                     () -> "Wrote version " + export.version() + " to " + file + " (" + Text.bytes(bytes) + ").");
-            return Exit.OK;
+            return export.version();
         }
     }
 
@@ -111,10 +159,23 @@ public final class ExportCommand extends TableCommand {
                 ? FileFormat.PARQUET
                 : name.matches("(?s).*\\.(jsonl|ndjson|json)") ? FileFormat.JSONL : FileFormat.CSV;
         return switch (format == null ? named : format) {
-            case CSV -> version == null ? table.export() : table.export(version);
-            case PARQUET -> version == null ? table.exportParquet() : table.exportParquet(version);
+            case CSV -> table.export(selection());
+            case PARQUET -> table.exportParquet(selection());
             case JSONL -> throw new Failure(Exit.USAGE, "an export is CSV or Parquet. Name a .csv or .parquet file");
         };
+    }
+
+    private Selection selection() {
+        Selection selection = Selection.ALL.withColumns(columns);
+        for (String where : wheres) {
+            String[] sides = where.split(":", 2);
+            if (sides.length < 2) {
+                throw new Failure(Exit.USAGE, "--where takes COLUMN:VALUE");
+            }
+            selection = selection.where(sides[0], sides[1]);
+        }
+        selection = contained == null ? selection : selection.containing(contained);
+        return version == null ? selection : selection.atVersion(version);
     }
 
     private String fileName() {

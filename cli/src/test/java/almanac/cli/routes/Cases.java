@@ -51,7 +51,7 @@ final class Cases {
 
     static List<Case> of(Operation operation) {
         List<Case> written = WRITTEN.getOrDefault(operation.id(), List.of());
-        return written.isEmpty() && operation.method().equals("GET")
+        return written.isEmpty() && operation.method().matches("GET|HEAD")
                 ? List.of(new Case("with the wide table", SERVED, tenant -> tenant.request(operation.id())))
                 : written;
     }

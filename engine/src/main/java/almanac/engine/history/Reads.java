@@ -75,10 +75,16 @@ public final class Reads {
             boolean more,
             @Nullable Supplier<Changes> rest) {}
 
-    public record RowPage(long version, Schema schema, Page<Map<String, String>> rows) {}
+    /** @param progress about what share of the table the listing has passed, from 0 to 1 */
+    public record RowPage(long version, Schema schema, Page<Map<String, String>> rows, double progress) {}
 
     /** Where an export goes. */
     public interface Output {
+        /** Asked first. If it doesn't want this version's rows, nothing else is called. */
+        default boolean wants(long version, Schema schema) {
+            return true;
+        }
+
         /** Called once, before any rows. */
         void begin(long version, Schema schema);
 
@@ -161,18 +167,19 @@ public final class Reads {
 
     /** All the pages that follow from a first one are of its version. */
     public RowPage rows(TableName name, @Nullable String cursor, int limit, Charge charge) {
-        return rows(name, null, cursor, limit, charge);
+        return rows(name, null, RowQuery.ALL, cursor, limit, charge);
     }
 
     /** @param version that of the first page, or null for the latest */
-    public RowPage rows(TableName name, @Nullable Long version, @Nullable String cursor, int limit, Charge charge) {
+    public RowPage rows(
+            TableName name, @Nullable Long version, RowQuery query, @Nullable String cursor, int limit, Charge charge) {
         history.chargeBase(name, charge);
         onRead.accept(name);
         RowCursor from = cursor == null ? null : RowCursor.parse(cursor);
-        return atVersion(
-                name,
-                from == null ? version : Long.valueOf(from.version()),
-                table -> new RowPage(table.version(), table.schema(), RowPages.read(node, table, from, limit, charge)));
+        return atVersion(name, from == null ? version : Long.valueOf(from.version()), table -> {
+            RowPages.Listed listed = RowPages.read(node, name, table, query, from, limit, charge);
+            return new RowPage(table.version(), table.schema(), listed.rows(), listed.progress());
+        });
     }
 
     /** The edits that a table holds against its file. All the pages that follow from a first one are of its version. */
@@ -239,8 +246,12 @@ public final class Reads {
         Table latest = version == null ? history.existing(name) : history.latest(name);
         long wanted = version == null ? latest.version() : version;
         onRead.accept(name);
+        Table exported = wanted == latest.version() ? latest : history.at(name, wanted);
+        if (exported.exists() && !output.wants(wanted, exported.schema())) {
+            return;
+        }
         // Before the pin, which is a write to the log.
-        Export export = new Export(node, wanted == latest.version() ? latest : history.at(name, wanted), charge);
+        Export export = new Export(node, exported, charge);
         asAskedFor(version, () -> {
             try (History.Pinned pinned = history.pin(name, wanted)) {
                 return history.unlessExpired(name, wanted, () -> {

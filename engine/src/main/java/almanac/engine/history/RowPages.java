@@ -4,6 +4,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
+import almanac.engine.core.TableName;
 import almanac.engine.history.RowCursor.Tally;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -11,9 +12,10 @@ import almanac.engine.storage.Portions;
 import almanac.engine.storage.RowFileWindows;
 import almanac.engine.storage.Snapshots;
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
 import almanac.format.cells.Key;
+import almanac.format.cells.RowFilter;
 import almanac.format.keyed.FileRef;
-import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.RecordBatch;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Run;
@@ -41,7 +43,13 @@ final class RowPages {
     /** A page that has skipped for so long ends, though it is empty, so that no request outlasts its client. */
     private static final int MOST_SKIPPING_READS = 100;
 
-    private record Keyed(long hash, StoredRow row) {}
+    /** With a filter, a window has so many bytes of records. Cursors count rows in it, so it is the same on every node. */
+    private static final int FILTERED_WINDOW_BYTES = 2 << 20;
+
+    private static final int MOST_FILTERED_WINDOWS = 32;
+
+    /** @param progress about what share of the table the listing has passed */
+    record Listed(Page<Map<String, String>> rows, double progress) {}
 
     private record Over(Map<Key, Value> entries, Map<Key, Value> differences) {}
 
@@ -56,6 +64,9 @@ final class RowPages {
     private final List<Map<String, String>> rows = new ArrayList<>();
     private final long nameBytes;
     private final Portions portions;
+    private final @Nullable RowFilter filter;
+    private final KeyedMatches keyed;
+    private int filteredWindows;
     private @Nullable RowFileWindows windows;
     private long bytes;
     private Tally passed = Tally.NONE;
@@ -64,10 +75,12 @@ final class RowPages {
     /** Rows of the row files that a deletion or a later file hides. */
     private int hidden;
 
-    private RowPages(Node node, Layout layout, int limit, Charge charge) {
+    private RowPages(Node node, TableName name, Layout layout, RowQuery query, int limit, Charge charge) {
         this.portions = new Portions(node.layers(), charge);
         this.node = node;
         this.table = layout.table();
+        this.filter = query.on(table.schema());
+        this.keyed = new KeyedMatches(node, name, table, filter, portions);
         this.layoutId = layout.id();
         this.rowFiles = table.base().file().rowSet().files();
         this.limit = PageCost.ofStoredRows(charge, table, limit);
@@ -76,13 +89,19 @@ final class RowPages {
     }
 
     /** The page at a cursor, or the first. A listing whose layout is gone tries those that are left, from the oldest. */
-    static Page<Map<String, String>> read(
-            Node node, Table table, @Nullable RowCursor cursor, int limit, Charge charge) {
+    static Listed read(
+            Node node,
+            TableName name,
+            Table table,
+            RowQuery query,
+            @Nullable RowCursor cursor,
+            int limit,
+            Charge charge) {
         Layout present = new Layout(table, table.base().file().rowSet().id());
         RowCursor from = cursor == null ? RowCursor.start(table.version(), present.id(), Tally.NONE) : cursor;
         List<Layout> layouts = layoutsBackTo(from.layoutId(), present, node.snapshots());
         Layout layout = layouts.removeLast();
-        Page<Map<String, String>> page = new RowPages(node, layout, limit, charge)
+        Listed page = new RowPages(node, name, layout, query, limit, charge)
                 .from(layout.id() == from.layoutId() ? from : from.startingOverIn(layout.id()));
         if (page != null) {
             return page;
@@ -90,11 +109,14 @@ final class RowPages {
         if (layouts.isEmpty()) {
             throw reordered();
         }
-        return new Page<>(List.of(), from.startingOverIn(layouts.getLast().id()).text());
+        return new Listed(
+                new Page<>(
+                        List.of(), from.startingOverIn(layouts.getLast().id()).text()),
+                0);
     }
 
     /** Null if the rows that it has skipped are not those that the listing has given. */
-    private @Nullable Page<Map<String, String>> from(RowCursor start) {
+    private @Nullable Listed from(RowCursor start) {
         if (start.stage() < 0 || start.stage() > rowFiles.size()) {
             throw Page.badCursor();
         }
@@ -110,33 +132,43 @@ final class RowPages {
                 return null;
             }
         }
-        Page<Keyed> rest;
+        Page<KeyedMatches.Found> rest;
         do {
             skippingReads += isSkipping() ? 1 : 0;
-            rest = Scans.page(
-                    node,
-                    table.layers(),
-                    table.hash(),
-                    place,
-                    isFull() ? 0 : limit - rows.size(),
-                    MergeCursor::nextRow,
-                    at -> new Keyed(
-                            at.hash(), new StoredRow(table.schema(), at.key().text(), at.cells())),
-                    Page::cursor);
-            rest.items().stream().filter(row -> pass(row.hash())).forEach(row -> rows.add(row.row()));
+            rest = keyed.page(place, isFull() ? 0 : limit - rows.size());
+            rest.items().stream()
+                    .filter(row -> pass(row.key().hash()))
+                    .forEach(row ->
+                            rows.add(new StoredRow(table.schema(), row.key().text(), row.cells())));
             if (isAstray()) {
                 return null;
             }
             if (rest.next() == null) {
-                return isSkipping() ? null : new Page<>(rows, null);
+                return isSkipping() ? null : new Listed(new Page<>(rows, null), 1);
             }
             place = Page.numbers(rest.next(), 1)[0];
         } while (rows.isEmpty() && !isFull() && !rest.items().isEmpty());
         return pageUpTo(rowFiles.size(), place);
     }
 
-    private Page<Map<String, String>> pageUpTo(long stage, long place) {
-        return new Page<>(rows, new RowCursor(table.version(), stage, place, layoutId, passed, toSkip).text());
+    private Listed pageUpTo(int stage, long place) {
+        String cursor = new RowCursor(table.version(), stage, place, layoutId, passed, toSkip).text();
+        return new Listed(new Page<>(rows, cursor), progress(stage, place));
+    }
+
+    private double progress(int stage, long place) {
+        double keyedRows =
+                table.layers().stream().mapToLong(layer -> layer.files().rows()).sum();
+        double fileRows = rowFiles.stream().mapToLong(FileRef::rows).sum();
+        double done = rowFiles.stream().limit(stage).mapToLong(FileRef::rows).sum();
+        if (stage == rowFiles.size()) {
+            done += keyedRows * Math.scalb((double) (place >>> 1), -63);
+        } else if (windows != null && windows.file().equals(rowFiles.get(stage))) {
+            done += (double) windows.file().rows()
+                    * (place >>> ROW_BITS)
+                    / windows.stored().endPlace();
+        }
+        return done / Math.max(1, fileRows + keyedRows);
     }
 
     /** Counts a row, and returns whether the listing has yet to give it. */
@@ -190,10 +222,8 @@ final class RowPages {
         if (start >= windows.stored().endPlace()) {
             throw Page.badCursor();
         }
-        StoredRows.Window window = windows.at((int) start, 0);
-        Encoder records = new Encoder();
-        window.rows().forEach(at -> records.raw(at.array(), 0, at.limit()));
-        RecordBatch batch = RecordBatch.of(Records.of(records), table.hash());
+        StoredRows.Window window = windows.at((int) start, filter == null ? 0 : FILTERED_WINDOW_BYTES);
+        RecordBatch batch = filter == null ? batchOf(window) : node.compute(() -> batchOf(window));
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {
             int from = row;
@@ -215,20 +245,38 @@ final class RowPages {
                         batch.at(row).value(),
                         over.rows().entries().get(key),
                         over.rows().differences().containsKey(key));
-                hidden += cells == null ? 1 : 0;
-                if (cells != null && pass(key.hash())) {
+                boolean shows = cells != null && (filter == null || filter.matches(key.bytes(), cells));
+                hidden += shows ? 0 : 1;
+                if (cells != null && shows && pass(key.hash())) {
                     rows.add(new StoredRow(table.schema(), key.text(), cells));
                     bytes += nameBytes + key.bytes().length + cells.length;
                 }
             }
         }
+        filteredWindows += filter == null ? 0 : 1;
         return row < batch.count() ? start << ROW_BITS | row : (long) window.nextPlace() << ROW_BITS;
+    }
+
+    /** The window's rows that match as they are in the file. */
+    private RecordBatch batchOf(StoredRows.Window window) {
+        Encoder records = new Encoder();
+        window.rows().forEach(at -> {
+            while (at.next()) {
+                if (filter == null
+                        || filter.matches(
+                                at.array(), Span.of(at.keyStart(), at.keyLength()), at.array(), at.valueStart())) {
+                    at.copyTo(records);
+                }
+            }
+        });
+        return RecordBatch.of(Records.of(records), table.hash());
     }
 
     private boolean isFull() {
         return rows.size() >= limit
                 || bytes > PageCost.PAGE_BYTES
                 || skippingReads > MOST_SKIPPING_READS
+                || filteredWindows >= MOST_FILTERED_WINDOWS
                 || hidden > PageCost.MOST_PASSED_OVER;
     }
 }

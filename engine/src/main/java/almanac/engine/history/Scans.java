@@ -23,9 +23,44 @@ public final class Scans {
     /** A page ends after so many, even if it is empty, so that its work doesn't grow with the records that it passes over. */
     private static final int MOST_READS = 48;
 
+    private static final class Gathered<T> {
+        final List<T> items = new ArrayList<>();
+        private final long fromHash;
+        private final int limit;
+        private final Predicate<MergeCursor> advance;
+        private final Function<MergeCursor, T> item;
+        private long bytes;
+        private long lastHash;
+
+        Gathered(long fromHash, int limit, Predicate<MergeCursor> advance, Function<MergeCursor, T> item) {
+            this.fromHash = fromHash;
+            this.limit = limit;
+            this.advance = advance;
+            this.item = item;
+            lastHash = fromHash;
+        }
+
+        /** If it does, the cursor is at the next page's first record. */
+        boolean fillsFrom(MergeCursor at) {
+            while (advance.test(at)) {
+                if (Long.compareUnsigned(at.hash(), fromHash) < 0) {
+                    continue;
+                }
+                // Keys of one hash stay on one page, since the cursor can't tell them apart.
+                if ((items.size() >= limit || bytes > PAGE_BYTES) && at.hash() != lastHash) {
+                    return true;
+                }
+                items.add(item.apply(at));
+                bytes += at.rowBytes();
+                lastHash = at.hash();
+            }
+            return false;
+        }
+    }
+
     private Scans() {}
 
-    /** The records at which {@code advance} stops, from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. */
+    /** The records at which {@code advance} stops, from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. The others may run on another thread. */
     public static <T> Page<T> page(
             Node node,
             List<Layer> layers,
@@ -40,22 +75,14 @@ public final class Scans {
         int leastBits =
                 Slice.bitsFor(layers, Math.min(WIDEST_READ_BYTES, node.sizes().sliceBytes()));
         Slice slice = new Slice(bits, KeyHash.partition(fromHash, bits));
-        List<T> items = new ArrayList<>();
-        long bytes = 0;
-        long lastHash = fromHash;
+        Gathered<T> gathered = new Gathered<>(fromHash, limit, advance, item);
+        List<T> items = gathered.items;
         for (int reads = 1; ; reads++) {
             MergeCursor at = node.layers().open(layers, hash, slice, ObjectStore.Lane.PROMPT);
-            while (advance.test(at)) {
-                if (Long.compareUnsigned(at.hash(), fromHash) < 0) {
-                    continue;
-                }
-                // Keys of one hash stay on one page, since the cursor can't tell them apart.
-                if ((items.size() >= limit || bytes > PAGE_BYTES) && at.hash() != lastHash) {
-                    return new Page<>(items, cursor.apply(at.hash()));
-                }
-                items.add(item.apply(at));
-                bytes += at.rowBytes();
-                lastHash = at.hash();
+            // A wide read takes milliseconds, for which no other task could run.
+            boolean isWide = reads > 1 && slice.bits() <= leastBits;
+            if (isWide ? node.compute(() -> gathered.fillsFrom(at)) : gathered.fillsFrom(at)) {
+                return new Page<>(items, cursor.apply(at.hash()));
             }
             if (slice.isLast()) {
                 return new Page<>(items, null);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.history.RowQuery;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.upload.LastFiles;
@@ -174,8 +175,8 @@ class LostFilesTest {
         switch (read) {
             case EXPORT -> scene.outside.await(scene.export(1L, 0));
             case PAGE ->
-                scene.call(engine ->
-                        engine.reads().rows(TABLE, 1L, null, 10, engine.budget().open("test")));
+                scene.call(engine -> engine.reads()
+                        .rows(TABLE, 1L, RowQuery.ALL, null, 10, engine.budget().open("test")));
             case KEYS ->
                 scene.call(engine -> engine.reads()
                         .rowsAt(TABLE, 1, List.of("k1"), engine.budget().open("test")));

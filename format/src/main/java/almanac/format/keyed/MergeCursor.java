@@ -76,12 +76,24 @@ public final class MergeCursor {
     /** Like {@link #next}, but passes over keys that have no row. */
     public boolean nextRow() {
         while (next()) {
-            boolean needsFile = kind() == Layer.Kind.INSERTS && !EntryBytes.isWhole(bytes(), current.valueStart);
-            if (needsFile ? isInFile && !inFile.fragment.kind().deletes() : !kind().deletes()) {
+            if (hasRow()) {
                 return true;
             }
         }
         return false;
+    }
+
+    public boolean hasRow() {
+        return needsFile() ? isInFile && !inFile.fragment.kind().deletes() : !kind().deletes();
+    }
+
+    /** Whether the key has an entry that needs the file's row, and these layers have no say on that. */
+    public boolean leavesRowToRowFiles() {
+        return needsFile() && !isInFile;
+    }
+
+    private boolean needsFile() {
+        return kind() == Layer.Kind.INSERTS && !EntryBytes.isWhole(bytes(), current.valueStart);
     }
 
     /** The stored cells of the row that {@link #nextRow} found. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fields {
     public static final Fields NONE = new Fields(Map.of());
 
-    private static final Set<String> REPEATABLE = Set.of("rename", "key");
+    private static final Set<String> REPEATABLE = Set.of("rename", "key", "where", "columns");
     private static final int DEFAULT_PAGE_ITEMS = 100;
     private static final int MAX_PAGE_ITEMS = 10_000;
 

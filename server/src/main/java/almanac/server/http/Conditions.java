@@ -41,12 +41,18 @@ final class Conditions {
 
     /** The tags of If-Match, each in quotes unless it is {@code *}. Null without that header. */
     static @Nullable List<String> ifMatch(MultiMap headers) {
-        return headers.contains(HttpHeaders.IF_MATCH)
-                ? Stream.of(String.join(",", headers.getAll(HttpHeaders.IF_MATCH))
-                                .split(",", -1))
-                        .map(Conditions::tag)
-                        .toList()
-                : null;
+        return headers.contains(HttpHeaders.IF_MATCH) ? tags(headers.getAll(HttpHeaders.IF_MATCH)) : null;
+    }
+
+    static List<String> ifNoneMatch(MultiMap headers) {
+        return tags(headers.getAll(HttpHeaders.IF_NONE_MATCH));
+    }
+
+    private static List<String> tags(List<String> values) {
+        return values.stream()
+                .flatMap(value -> Stream.of(value.split(",", -1)))
+                .map(Conditions::tag)
+                .toList();
     }
 
     /** Shells strip the quotes, and proxies that compress mark an ETag as weak. It names the same content all the same. */

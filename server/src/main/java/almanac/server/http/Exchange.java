@@ -12,6 +12,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.Sha256;
 import almanac.engine.core.TableName;
+import almanac.engine.history.RowQuery;
 import almanac.engine.tenant.Grant;
 import almanac.readers.options.Fields;
 import almanac.readers.options.StrictText;
@@ -175,7 +176,9 @@ final class Exchange {
     }
 
     private Cursors cursors() {
-        return new Cursors(decodedPath() + " " + options.flag("clashes", false));
+        RowQuery query = ExportSelection.queryOf(options);
+        return new Cursors(
+                decodedPath() + " " + options.flag("clashes", false) + (query.equals(RowQuery.ALL) ? "" : query));
     }
 
     private List<String> decodedPath() {

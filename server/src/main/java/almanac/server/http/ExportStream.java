@@ -1,48 +1,83 @@
 package almanac.server.http;
 
+import almanac.engine.catalog.Identity;
+import almanac.engine.core.Cbor;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.format.cells.Schema;
-import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends an export. The reply's head waits for the first rows, so that an early failure still gets its own status. */
-final class ExportStream implements Reads.Output {
-
+final class ExportStream implements Reads.Output, AutoCloseable {
     private final Exchange exchange;
     private final TableName table;
     private final ExportFormat format;
+    private final ExportSelection selection;
+    private final @Nullable String codingName;
+    private final List<String> heldTags;
+    private final boolean wantsBody;
+
+    /** Of all but the version that decides the rows. */
+    private final long choices;
+
+    private volatile @Nullable ReplyCoding coding;
     private volatile long version;
     private volatile byte[] header = {};
 
-    ExportStream(Exchange exchange, TableName table) {
+    ExportStream(Exchange exchange, TableName table, @Nullable Identity cluster) {
         this.exchange = exchange;
         this.table = table;
-        this.format = ExportFormat.of(exchange);
+        format = ExportFormat.of(exchange);
+        selection = ExportSelection.of(exchange.options());
+        codingName = format instanceof ExportFormat.Csv
+                ? ReplyCoding.choose(exchange.request.headers().getAll(HttpHeaders.ACCEPT_ENCODING))
+                : null;
+        heldTags = Conditions.ifNoneMatch(exchange.request.headers());
+        wantsBody = !exchange.request.method().equals(HttpMethod.HEAD);
+        choices = Cbor.fingerprint(Arrays.asList(
+                cluster == null ? null : cluster.cluster(),
+                cluster == null ? null : cluster.line(),
+                table.toString(),
+                format.extension(),
+                exchange.options().flag("spreadsheet", false),
+                selection));
+    }
+
+    @Override
+    public boolean wants(long exported, Schema schema) {
+        var _ = selection.schemaOf(schema);
+        version = exported;
+        return wantsBody && !isHeld();
     }
 
     @Override
     public void begin(long exported, Schema schema) {
-        version = exported;
-        header = format.start(exported, schema);
+        header = format.start(exported, selection.schemaOf(schema));
+        coding = codingName == null ? null : new ReplyCoding(codingName);
     }
 
     @Override
     public byte[] format(Schema schema, List<byte[]> keys, List<byte[]> cells) {
-        return format.format(schema, keys, cells);
+        ExportSelection.Slice slice = selection.from(schema, keys, cells);
+        return format.format(slice.schema(), slice.keys(), slice.cells());
     }
 
     @Override
     public CompletableFuture<?> write(byte[] formatted) {
-        return send(() -> format.next(formatted));
+        return send(() -> coded(format.next(formatted), false));
     }
 
     /** Sends what follows the last row. */
     CompletableFuture<?> finish() {
-        return send(format::end);
+        return wantsBody && !isHeld() ? send(() -> coded(format.end(), true)) : CompletableFuture.completedFuture(null);
     }
 
     /** On the event loop, once all rows are written. */
@@ -53,12 +88,38 @@ final class ExportStream implements Reads.Output {
         return Reply.STREAMED;
     }
 
+    @Override
+    public void close() {
+        ReplyCoding open = coding;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    private boolean isHeld() {
+        return heldTags.contains("*") || heldTags.contains(tag());
+    }
+
+    private String tag() {
+        return "\"" + version + "-" + HexFormat.of().toHexDigits(choices) + '"';
+    }
+
+    /** The first bytes get the file's header before them. */
+    private byte[] coded(byte[] bytes, boolean isLast) {
+        byte[] whole = bytes;
+        if (header.length > 0) {
+            whole = Arrays.copyOf(header, header.length + bytes.length);
+            System.arraycopy(bytes, 0, whole, header.length, bytes.length);
+            header = new byte[0];
+        }
+        ReplyCoding open = coding;
+        return open == null ? whole : open.pack(whole, isLast);
+    }
+
     private CompletableFuture<?> send(Supplier<byte[]> next) {
         return CompletableFuture.supplyAsync(next, exchange.capacity.workers())
                 .thenComposeAsync(
                         bytes -> {
-                            // The head has the version and the columns.
-                            exchange.requireToken();
                             response();
                             return exchange.write(bytes, bytes.length);
                         },
@@ -68,12 +129,21 @@ final class ExportStream implements Reads.Output {
     private HttpServerResponse response() {
         HttpServerResponse response = exchange.request.response();
         if (!response.headWritten()) {
-            String fileName = table.table() + ".v" + version + "." + format.extension();
-            exchange.startReply(200, format.contentType())
+            // The head tells the version.
+            exchange.requireToken();
+            // A part of a table must not pass for an export that can be saved back.
+            String fileName = table.table() + (selection.isWhole() ? "" : ".selection") + ".v" + version + "."
+                    + format.extension();
+            // The tag is weak, since one version's rows may come in another order.
+            exchange.startReply(isHeld() ? 304 : 200, format.contentType())
                     .putHeader("Almanac-Version", Long.toString(version))
+                    .putHeader(HttpHeaders.ETAG, "W/" + tag())
+                    .putHeader(HttpHeaders.VARY, HttpHeaders.ACCEPT_ENCODING)
                     .putHeader("Content-Disposition", "attachment; filename=\"" + fileName + "\"")
-                    .setChunked(true)
-                    .write(Buffer.buffer(header));
+                    .setChunked(!isHeld());
+            if (codingName != null && !isHeld()) {
+                response.putHeader(HttpHeaders.CONTENT_ENCODING, codingName);
+            }
         }
         return response;
     }

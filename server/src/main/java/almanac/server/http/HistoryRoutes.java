@@ -3,11 +3,13 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
+import almanac.engine.history.RowQuery;
 import almanac.format.snapshot.Commit;
 import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
@@ -39,13 +41,14 @@ final class HistoryRoutes {
         return List.of(
                 read("/history", this::commits).taking(Route.PAGING),
                 read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
-                read("/rows", this::rows).taking(Route.PAGING).taking("version"),
+                read("/rows", this::rows).taking(Route.PAGING).taking("version", "where", "contains"),
                 Route.of(HttpMethod.POST, Route.TABLE + "/history/lookup", Route.Guard.READ, this::rowsAt)
                         .atBuilder(),
                 read("/edits", this::heldEdits).taking(Route.PAGING).taking("clashes"),
                 Route.of(HttpMethod.POST, Route.TABLE + "/edits/lookup", Route.Guard.READ, this::editMarks)
                         .atBuilder(),
-                read(EXPORT, this::export).taking("version", "format", "spreadsheet"));
+                export(HttpMethod.GET),
+                export(HttpMethod.HEAD));
     }
 
     /** HTTP/1.0 ends a stream by closing the connection, so half an export would look like all of it. */
@@ -58,6 +61,12 @@ final class HistoryRoutes {
 
     private static Route read(String path, Function<Exchange, CompletableFuture<Reply>> handler) {
         return Route.of(HttpMethod.GET, Route.TABLE + path, Route.Guard.READ, handler)
+                .atBuilder();
+    }
+
+    private Route export(HttpMethod method) {
+        return Route.of(method, Route.TABLE + EXPORT, Route.Guard.READ, this::export)
+                .taking("version", "format", "spreadsheet", "where", "contains", "columns")
                 .atBuilder();
     }
 
@@ -124,10 +133,12 @@ final class HistoryRoutes {
         TableName table = exchange.table();
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
+        RowQuery query = ExportSelection.queryOf(exchange.options());
         return exchange.capacity
-                .run(() -> engine.reads().rows(table, version, cursor, limit, exchange.charge()))
+                .run(() -> engine.reads().rows(table, version, query, cursor, limit, exchange.charge()))
                 .thenCompose(page -> {
                     Map<String, Object> reply = KeyFields.write(page.schema(), fields("version", page.version()));
+                    reply.put("progress", Math.floor(1000 * page.progress()) / 1000);
                     return SlicedReply.page(exchange, reply, "rows", page.rows(), row -> row);
                 });
     }
@@ -174,12 +185,15 @@ final class HistoryRoutes {
     private CompletableFuture<Reply> export(Exchange exchange) {
         TableName table = exchange.table();
         Long version = exchange.options().number("version");
-        ExportStream stream = new ExportStream(exchange, table);
+        ExportStream stream =
+                new ExportStream(exchange, table, engine.node().catalog().get(Identity.FAMILY, ""));
         return exchange.capacity
                 .run(() -> {
-                    engine.reads().export(table, version, stream, exchange.charge());
-                    engine.node().await(stream.finish());
-                    return stream;
+                    try (stream) {
+                        engine.reads().export(table, version, stream, exchange.charge());
+                        engine.node().await(stream.finish());
+                        return stream;
+                    }
                 })
                 .thenApplyAsync(ExportStream::end, exchange::onLoop);
     }

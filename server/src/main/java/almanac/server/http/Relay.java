@@ -55,13 +55,22 @@ final class Relay {
             "Idempotency-Key",
             TenantCheck.HEADER,
             "If-Match",
+            "If-None-Match",
+            "Accept-Encoding",
             "Content-Length",
             "Content-Type",
             "Content-Encoding",
             "Expect",
             Braids.HEADER);
-    private static final List<String> REPLY_HEADERS =
-            List.of("Content-Length", "Content-Disposition", "Almanac-Version", "Retry-After", "WWW-Authenticate");
+    private static final List<String> REPLY_HEADERS = List.of(
+            "Content-Length",
+            "Content-Disposition",
+            "Content-Encoding",
+            "ETag",
+            "Vary",
+            "Almanac-Version",
+            "Retry-After",
+            "WWW-Authenticate");
 
     /** The most that a flow holds: what it has yet to send, and what its paused source has read. */
     private static final long FLOW_BYTES = 4 << 20;
@@ -168,7 +177,7 @@ final class Relay {
         String contentType = requireNonNullElse(reply.getHeader(HttpHeaders.CONTENT_TYPE), Reply.JSON_TYPE);
         HttpServerResponse response = exchange.startReply(reply.statusCode(), contentType);
         copy(REPLY_HEADERS, reply.headers(), response.headers());
-        response.setChunked(!reply.headers().contains(HttpHeaders.CONTENT_LENGTH));
+        response.setChunked(length == null && reply.statusCode() != 304);
         response.closeHandler(_ -> done.complete(Reply.STREAMED));
         response.writeHead();
         reply.handler(paced(reply, response, () -> !receivedWhole));
