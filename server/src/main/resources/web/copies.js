@@ -9,11 +9,12 @@ const STALE_MILLIS = 5000;
 
 /** @param {Table} table */
 export function drawCopies(table) {
-  const { version: latest = 0, copies = [] } = table.description ?? {};
+  const { version: latest = 0, shards: all = 1, copies = [] } = table.description ?? {};
   const items = copies
     .toSorted((a, b) => a.node.localeCompare(b.node, "en", { numeric: true }))
-    .map(({ node, version }) => {
-      const [tone, text] = stateOf(table, version, latest);
+    .map(({ node, version, shards }) => {
+      const [tone, state] = stateOf(table, version, latest);
+      const text = all > 1 ? `${state} · ${shards.length} of ${all} shards` : state;
       return element("li", { key: node, class: tone }, element("strong", {}, node), " ", element("small", {}, text));
     });
   return element("ul", { class: "copies", "aria-label": "Serving copies" }, items);

@@ -52,7 +52,8 @@ interface Description {
   kept_versions: number[];
   undoable: { upload: string; version: number; time: string; created: boolean } | null;
   replaced_at: number;
-  copies: { node: string; version: number | null }[];
+  shards: number;
+  copies: { node: string; version: number | null; shards: number[] }[];
   settings: Settings;
   settings_tag: string;
 }

@@ -56,6 +56,16 @@ public final class Table {
         return configure(Map.of("copies", copies));
     }
 
+    /** Splits the next file into so many shards, a power of two up to 256. A tenant's token may not. */
+    public JsonTree setShards(int shards) {
+        return configure(Map.of("shards", shards));
+    }
+
+    /** Leaves the number of shards to the cluster, as it is at first. */
+    public JsonTree setAutoShards() {
+        return configure(Map.of("shards", "auto"));
+    }
+
     /** Sets the default of {@link UploadOptions#overwriteEdits}. */
     public JsonTree setOverwriteEdits(boolean overwrite) {
         return configure(Map.of("overwrite_edits", overwrite));

@@ -1,7 +1,9 @@
 package almanac.client;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A table's shape, size and copies. */
@@ -67,6 +69,22 @@ public record TableInfo(JsonTree json) implements TableActivity {
     /** An exact count that may trail {@link #version()} by a few seconds. */
     public long rows() {
         return json.path("rows").asLong(0);
+    }
+
+    /** Of the present file. */
+    public int shards() {
+        return json.path("shards").asInt(1);
+    }
+
+    /** The numbers of the shards, from 0, that each copy's node holds. */
+    public Map<String, List<Integer>> shardsByNode() {
+        Map<String, List<Integer>> held = new LinkedHashMap<>();
+        json.path("copies")
+                .valueStream()
+                .forEach(copy -> held.put(
+                        copy.required("node").asString(),
+                        copy.has("shards") ? Json.list(copy.required("shards"), JsonTree::asInt) : List.of(0)));
+        return held;
     }
 
     /** A copy that did not report has the version -1. */

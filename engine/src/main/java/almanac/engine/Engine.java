@@ -145,7 +145,8 @@ public final class Engine {
                 rowSets,
                 new LateRoutes(node.id(), node.holders(), node.members()::isLive, scheduler::random),
                 new CopyRanges(scheduler, node.workspace(), openFiles),
-                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets));
+                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets),
+                node.fileRows());
         return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, residences, files);
     }
 

@@ -1,6 +1,7 @@
 package almanac.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
@@ -32,6 +33,7 @@ import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Rates;
 import almanac.format.cells.Schema;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Table;
@@ -56,7 +58,7 @@ public final class Tables {
 
     private static final long ASK_MILLIS = 1000;
 
-    private static final int MAX_COPIES = 1000;
+    public static final int MAX_COPIES = 1000;
 
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading any of its shards. */
     public record CopyVersion(String node, @Nullable Long version, List<Integer> shards) {}
@@ -80,9 +82,13 @@ public final class Tables {
 
     public record Listed(String name, long version) {}
 
-    /** {@code matches} is null if the copy couldn't be checked. */
+    /** Unless it is {@code whole}, its {@code rows} are those of its shards. {@code matches} is null if the copy couldn't be checked. */
     public record CopyCheck(
-            String node, long version, long rows, @Nullable Boolean matches) {}
+            String node,
+            long version,
+            long rows,
+            boolean whole,
+            @Nullable Boolean matches) {}
 
     public record Inspection(Table table, List<CopyCheck> copies) {}
 
@@ -136,7 +142,7 @@ public final class Tables {
                 .thenApply(decided -> new Edited(decided.version(), decided.committer()));
     }
 
-    /** A null leaves that setting as it is. See {@link Operation.Configure}. */
+    /** Leaves the number of shards as it is. */
     public Placement configure(
             TableName name,
             Caller caller,
@@ -144,6 +150,18 @@ public final class Tables {
             @Nullable Boolean overwriteEdits,
             EditPolicy policy,
             String... ifMatch) {
+        return configure(name, caller, copies, null, overwriteEdits, policy, List.of(ifMatch));
+    }
+
+    /** A null leaves that setting as it is. See {@link Operation.Configure}. */
+    public Placement configure(
+            TableName name,
+            Caller caller,
+            @Nullable Integer copies,
+            @Nullable Integer shards,
+            @Nullable Boolean overwriteEdits,
+            EditPolicy policy,
+            List<String> ifMatch) {
         if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
             throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
         }
@@ -151,12 +169,15 @@ public final class Tables {
         if (!policy.equals(EditPolicy.UNSET)) {
             changes.add(policy);
         }
-        List<String> tags = ifMatch.length == 0 ? null : List.of(ifMatch);
+        List<String> tags = ifMatch.isEmpty() ? null : ifMatch;
         if (tags != null) {
             changes.add(tags);
         }
+        if (shards != null) {
+            changes.add(Map.of("shards", shards));
+        }
         Request request = Request.of(caller, new Content("configure", changes));
-        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits, policy, tags));
+        writes.commit(name, new Operation.Configure(request, copies, shards, overwriteEdits, policy, tags));
         node.catalog().sync();
         return node.placement(name);
     }
@@ -246,7 +267,7 @@ public final class Tables {
     /** Reads each copy whole, and compares it with the same version in the store. */
     public Inspection inspect(TableName name) {
         Table table = history.existing(name);
-        Map<Long, Census.Report> expected = new HashMap<>();
+        Map<Long, Census.Digest> expected = new HashMap<>();
         List<CopyCheck> checks = new ArrayList<>();
         for (String holder : node.holders().all(name)) {
             try {
@@ -256,22 +277,24 @@ public final class Tables {
                 if (!expected.containsKey(copy.version())) {
                     expected.put(copy.version(), digestInStore(name, copy.version()));
                 }
-                checks.add(
-                        new CopyCheck(holder, copy.version(), copy.rows(), copy.equals(expected.get(copy.version()))));
+                Census.Report stored =
+                        requireNonNull(expected.get(copy.version())).of(copy.version(), copy.stripes());
+                checks.add(new CopyCheck(
+                        holder, copy.version(), copy.rows(), copy.stripes().isAll(), copy.equals(stored)));
             } catch (AlmanacException e) {
-                checks.add(new CopyCheck(holder, 0, 0, null));
+                checks.add(new CopyCheck(holder, 0, 0, false, null));
             }
         }
         return new Inspection(table, checks);
     }
 
-    private Census.Report digestInStore(TableName name, long version) {
+    private Census.Digest digestInStore(TableName name, long version) {
         try (History.Pinned pinned = history.pin(name, version)) {
-            Census.Digest digest = new Census.Digest();
+            Census.Digest digest = new Census.Digest(pinned.table().hash());
             try (TableScan scan = TableScan.of(node, local, pinned.table())) {
                 scan.forEach(2, digest::add, _ -> {});
             }
-            return digest.of(version);
+            return digest;
         }
     }
 
@@ -302,7 +325,11 @@ public final class Tables {
                 // The next copy may know.
             }
         }
-        return new Counted(table, digestInStore(name, table.version()).rows());
+        return new Counted(
+                table,
+                digestInStore(name, table.version())
+                        .of(table.version(), StripeSet.ALL)
+                        .rows());
     }
 
     private static Schema schemaOf(KeyChoice key, List<String> columns) {

@@ -95,9 +95,16 @@ public final class TableCommands {
             description = "Change a table's settings.",
             footer = "  almanac table set acme/prices --copies 5")
     static final class Configure extends TableCommand {
-        @Option(names = "--copies", paramLabel = "N", description = "How many serving nodes hold the table.")
+        @Option(names = "--copies", paramLabel = "N", description = "How many serving nodes hold each row.")
         @Nullable
         Integer copies;
+
+        @Option(
+                names = "--shards",
+                paramLabel = "N|auto",
+                description = "Into how many shards the next file is split: a power of two up to 256. At first auto.")
+        @Nullable
+        String shards;
 
         @Option(
                 names = "--overwrite-edits",
@@ -141,6 +148,7 @@ public final class TableCommands {
         protected Exit run(Table table) {
             Map<String, Object> given = new HashMap<>();
             Optional.ofNullable(copies).ifPresent(value -> given.put("copies", value));
+            Optional.ofNullable(shards).ifPresent(value -> given.put("shards", value));
             Optional.ofNullable(overwriteEdits).ifPresent(value -> given.put("overwrite_edits", value));
             Optional.ofNullable(onClash).ifPresent(value -> given.put("on_clash", value.toString()));
             Optional.ofNullable(settleHours).ifPresent(value -> given.put("settle_hours", value));

@@ -33,7 +33,7 @@ class GrownNodesTest {
     private static final Write CREATE = new Write("PUT", "", "{'key':'k','columns':['k','a']}");
     private static final List<Write> WRITES = List.of(
             CREATE,
-            new Write("PATCH", "", "{'copies':1}"),
+            new Write("PATCH", "", "{'copies':2}"),
             new Write("DELETE", "", "{}"),
             new Write("PUT", "/rows/x", "{'a':'1'}"),
             new Write("POST", "/purge", "{}"),

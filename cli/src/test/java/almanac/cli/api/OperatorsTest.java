@@ -104,7 +104,7 @@ class OperatorsTest extends ApiContract {
         job.delete(table + "/row?key=private").ok();
         job.post(table + "/replace", "sku,name,price\nprivate,1,1\nprivate,2,2\n")
                 .fails(400, "duplicate_key");
-        job.patch(table, "{'copies':1}").ok();
+        admin.patch(table, "{'copies':1}").ok();
         job.delete(table).ok();
         job.delete(tenant).fails(403, "forbidden");
 

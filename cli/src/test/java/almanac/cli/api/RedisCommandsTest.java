@@ -120,7 +120,7 @@ class RedisCommandsTest extends ApiContract {
         for (int number = 0; number < 6; number++) {
             http.post(table + number + "/replace", "id,value\na," + "v".repeat(1 << 2 * number) + "\n")
                     .ok();
-            http.patch(table + number, "{'copies':1}").ok();
+            admin.patch(table + number, "{'copies':1}").ok();
             awaitCopies(table + number);
             keys.add(tenantName + "/prices" + number + ":a");
         }

@@ -153,7 +153,7 @@ class RespTest extends ApiContract {
 
     @Test
     void nodeWithoutACopyForwards() throws Exception {
-        http.patch(table, "{'copies':1}").ok();
+        admin.patch(table, "{'copies':1}").ok();
         awaitOneCopy(table);
         for (String node : List.of("serve-1", "serve-2")) {
             try (Wire wire = connect(node)) {

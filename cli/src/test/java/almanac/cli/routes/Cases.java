@@ -378,7 +378,7 @@ final class Cases {
                 "configureTable",
                 "the most copies",
                 SERVED,
-                (tenant, id) -> tenant.narrow().request(id).json(Map.of("copies", 1000)));
+                (tenant, id) -> tenant.narrow().request(id).json(Map.of("copies", 5)));
         add(
                 "dropTable",
                 "the largest row",

@@ -3,10 +3,16 @@ package almanac.engine.build;
 import almanac.engine.copy.FileReads;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
+import almanac.format.rows.StripeSet;
+import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,32 +27,38 @@ final class CopiedFile {
     private final long baseVersion;
     private final long generation;
 
-    /** Those that haven't failed. */
-    private final List<String> holders;
+    private final KeyHash hash;
+    private final int shards;
+    private final Set<String> failed = new HashSet<>();
 
     private int turn;
 
     /** After a later purge its rows may lack erased ones, but then the merge is built again. */
-    CopiedFile(Node node, TableName table, long baseVersion) {
+    CopiedFile(Node node, TableName table, Table state) {
         this.node = node;
         this.table = table;
-        this.baseVersion = baseVersion;
+        this.baseVersion = state.base().version();
         this.generation = node.pointer(table).generation();
-        this.holders = new ArrayList<>(node.holders().liveOfFile(table));
+        this.hash = state.hash();
+        this.shards = state.base().file().shards();
     }
 
-    /** Null if no copy answers. */
+    /** Null if no copy answers. Keys in the order of their hashes take the fewest calls. */
     @Nullable
     Rows findFirst(Keys keys) {
-        while (!holders.isEmpty()) {
-            String holder = holders.get(turn++ % holders.size());
+        int shard = StripeSet.shardOf(hash.of(keys.bytes(), 0, keys.length(0)), shards);
+        List<String> holders =
+                new ArrayList<>(node.holders().sharding(table, shards).holdersOf(shard));
+        holders.removeIf(holder -> failed.contains(holder) || !node.members().isLive(holder));
+        Collections.rotate(holders, turn++);
+        for (String holder : holders) {
             Rows rows = node.await(node.calls()
                     .send(holder, new FileReads.Find(table, baseVersion, generation, keys), REPLY_MILLIS)
                     .exceptionally(_ -> null));
             if (rows != null) {
                 return rows;
             }
-            holders.remove(holder);
+            failed.add(holder);
         }
         return null;
     }

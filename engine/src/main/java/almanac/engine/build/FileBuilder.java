@@ -104,8 +104,7 @@ public final class FileBuilder {
 
     /** The file of a row set that some node has indexed. The row that a repeated key gets lies on top, and hides all. */
     public FileLayer indexed(RowSet set, boolean endsWithLineBreak, ObjectWriter objects) {
-        FileLayer all = new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
-        FileRows.Source source = new FileRows.Source(table, seed, all);
+        FileRows.Source source = new FileRows.Source(table, seed, FileLayer.of(set));
         int bits = DuplicateList.sliceBits(set);
         int runBits =
                 Math.min(bits, Slice.bitsToSplit(set.recordBytes(), node.sizes().runFileBytes()));

@@ -86,7 +86,10 @@ public final class Likeness {
         }
         Table table = node.table(upload.table());
         FileLayer file = table.base().file();
-        if (!file.hasRowFiles() || !hasSameColumns(table, schema) || freshBytes >= workshop.roomOver(file)) {
+        if (!file.hasRowFiles()
+                || !hasSameColumns(table, schema)
+                || new NextShards(node, upload).areAskedToChange()
+                || freshBytes >= workshop.roomOver(file)) {
             stop();
             return chunk;
         }

@@ -67,7 +67,7 @@ public final class MergeBuilder {
         this.upload = upload;
         this.table = table;
         this.schema = schema;
-        this.copies = new CopiedFile(node, upload.table(), table.base().version());
+        this.copies = new CopiedFile(node, upload.table(), table);
     }
 
     public Merged build(RowSet rows, ObjectWriter objects) {

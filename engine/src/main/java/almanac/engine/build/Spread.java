@@ -74,8 +74,9 @@ final class Spread {
         this.isLive = isLive;
     }
 
-    void add(FileRef file, List<String> wantedBy) {
-        Piece piece = new Piece(file, wantedBy.size() > LateRoutes.FEW_COPIES);
+    /** @param isAlike whether they all want the whole file, and so can give it to each other */
+    void add(FileRef file, List<String> wantedBy, boolean isAlike) {
+        Piece piece = new Piece(file, isAlike && wantedBy.size() > LateRoutes.FEW_COPIES);
         for (String id : wantedBy) {
             // A holder that joins halfway wants the earlier files too.
             if (!holders.containsKey(id)) {

@@ -1,17 +1,22 @@
 package almanac.engine.build;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.copy.StagedFiles.Index;
 import almanac.engine.copy.StagedFiles.Stage;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
 import almanac.engine.task.Signal;
+import almanac.engine.task.Tasks;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,20 +34,40 @@ public final class Staging {
     /** The deadline allows for a copy that fetches at least this fast. */
     private static final long BYTES_PER_MILLI = 20_000;
 
+    /** In how many shards a file is likely to be served. It may wait. */
+    public interface Shards {
+        /** @param bytesHere what a whole copy would take of the row files that this builder has had so far */
+        int whileArriving(long bytesHere);
+    }
+
     private final Node node;
     private final TableName table;
     private final PointerStore.Condition guard;
-    private final Set<FileRef> sent = new HashSet<>();
+    private final Shards likely;
+    private final Set<FileRef> sent = new LinkedHashSet<>();
     private final Spread spread;
     private final Signal ended = new Signal();
     private long seed;
     private final List<FileRef> offered = new ArrayList<>();
     private final Map<String, CompletableFuture<Boolean>> indexing = new LinkedHashMap<>();
     private long offeredBytes;
+    private long offeredCopyBytes;
+
+    /** Of the row files that have been sent. */
+    private int shards = 1;
+
+    private boolean isChoosing;
+    private long nextChoiceBytes;
     private long indexDeadline;
     private long bytes;
 
+    /** For work that leaves the table's number of shards as it is. */
     public Staging(Node node, TableName table, PointerStore.Condition guard) {
+        this(node, table, guard, _ -> node.table(table).base().file().shards());
+    }
+
+    public Staging(Node node, TableName table, PointerStore.Condition guard, Shards likely) {
+        this.likely = likely;
         this.node = node;
         this.table = table;
         this.guard = guard;
@@ -54,29 +79,45 @@ public final class Staging {
         seed = tableSeed;
         offered.add(file);
         offeredBytes += file.recordBytes();
-        if (offeredBytes > node.sizes().keyedBytes()) {
-            add(offered);
-            offered.clear();
+        offeredCopyBytes += new RowSet(List.of(file)).copyBytes();
+        if (offeredBytes <= node.sizes().keyedBytes() || isChoosing) {
+            return;
         }
+        if (offeredCopyBytes >= nextChoiceBytes) {
+            nextChoiceBytes = offeredCopyBytes + offeredCopyBytes / 2;
+            isChoosing = true;
+            Tasks.attempt("choose shards", () -> splitInto(likely.whileArriving(offeredCopyBytes)));
+            isChoosing = false;
+        }
+        add(offered);
+        offered.clear();
     }
 
-    /** Has the copies fetch and index a row set, and waits for the first that has. {@link #await} waits for the others. */
+    /** Has the copies fetch and index a row set, and waits until each shard is somewhere. {@link #await} waits for the others. */
     public void index(RowSet set, long tableSeed, boolean areFilesNew) {
         seed = tableSeed;
         if (areFilesNew) {
+            splitInto(set.shards());
             add(set.files());
             await();
         }
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
-        for (String holder : node.holders().ofFile(table)) {
+        Map<String, StripeSet> asked = new HashMap<>();
+        for (String holder : node.holders().sharding(table, set.shards()).holders()) {
+            StripeSet stripes = node.holders().stripesOf(table, holder, set.shards());
+            asked.put(holder, stripes);
             indexing.put(
                     holder,
                     node.calls()
-                            .send(holder, new Index(table, guard, seed, set), 3_600_000)
+                            .send(holder, new Index(table, guard, seed, set, stripes), 3_600_000)
                             .exceptionally(_ -> false));
         }
         long startMillis = node.nowMillis();
-        awaitIndexes(() -> indexing.values().stream().anyMatch(reply -> reply.getNow(false)));
+        awaitIndexes(() -> asked.entrySet().stream()
+                .filter(holder -> requireNonNull(indexing.get(holder.getKey())).getNow(false))
+                .map(Map.Entry::getValue)
+                .reduce(StripeSet.NONE, StripeSet::union)
+                .isAll());
         indexDeadline = Math.min(indexDeadline, node.nowMillis() + STALL_MILLIS + 2 * (node.nowMillis() - startMillis));
     }
 
@@ -84,7 +125,11 @@ public final class Staging {
         for (FileRef file : files) {
             if (file.address() instanceof Address.Stored && sent.add(file)) {
                 bytes += file.length();
-                spread.add(file, node.holders().ofFile(table));
+                if (file.isRowFile()) {
+                    spread.add(file, node.holders().sharding(table, shards).holders(), shards == 1);
+                } else {
+                    spread.add(file, node.holders().all(table), true);
+                }
             }
         }
         dispatch();
@@ -98,6 +143,17 @@ public final class Staging {
     /** Waits only about as long as a sound copy takes. For work that edits will wait for if it falls behind. */
     public void awaitBriefly() {
         await(BRIEF_MILLIS);
+    }
+
+    /** With another number, the row files so far are staged again. */
+    private void splitInto(int count) {
+        if (count != shards) {
+            shards = count;
+            List<FileRef> again = sent.stream().filter(FileRef::isRowFile).toList();
+            again.forEach(sent::remove);
+            spread.giveUp();
+            add(again);
+        }
     }
 
     private void await(long slackMillis) {
@@ -127,8 +183,16 @@ public final class Staging {
 
     private void dispatch() {
         for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
-            Stage stage = new Stage(table, guard, seed, fetch.piece().file, fetch.route());
-            CompletableFuture<Boolean> reply = node.calls().send(fetch.holder(), stage, 3_600_000);
+            FileRef file = fetch.piece().file;
+            StripeSet stripes =
+                    file.isRowFile() ? node.holders().stripesOf(table, fetch.holder(), shards) : StripeSet.ALL;
+            CompletableFuture<Boolean> reply = stripes.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : node.calls()
+                            .send(
+                                    fetch.holder(),
+                                    new Stage(table, guard, seed, file, stripes, fetch.route()),
+                                    3_600_000);
             node.scheduler().start("stage", () -> {
                 boolean arrived = node.await(reply.exceptionally(_ -> false));
                 spread.ended(fetch, arrived, node.nowMillis());

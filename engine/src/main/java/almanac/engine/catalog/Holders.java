@@ -45,13 +45,15 @@ public final class Holders {
         return placement(table).present().holders();
     }
 
+    /** Whether some shard of the present file has no live holder. */
+    public boolean lacksAShard(TableName table) {
+        return placement(table).present().shards().stream()
+                .anyMatch(nodes -> nodes.stream().noneMatch(members::isLive));
+    }
+
     /** What a node is to hold of a file in so many shards. */
     public StripeSet stripesOf(TableName table, String node, int shards) {
         return StripeSet.ofShards(sharding(table, shards).shardsOf(node), shards);
-    }
-
-    public List<String> liveOfFile(TableName table) {
-        return ofFile(table).stream().filter(members::isLive).toList();
     }
 
     /** The tables that a node follows. The stream is lazy. */

@@ -18,6 +18,7 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.FileRows;
 import almanac.engine.tenant.Allowances;
 import almanac.engine.tenant.Quotas;
+import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -131,7 +132,8 @@ public final class Committer {
         }
         node.scheduler().start("await rows", () -> {
             try {
-                node.fileRows().awaitOpen(FileRows.Source.of(name, node.table(name)));
+                Table table = node.table(name);
+                node.fileRows().awaitOpen(FileRows.Source.of(name, table), waiting.keysRead(table));
             } catch (RuntimeException e) {
                 // The table's writer explains a loss.
                 if (!Damage.isLoss(e)) {

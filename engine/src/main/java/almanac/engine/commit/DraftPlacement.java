@@ -20,6 +20,13 @@ record DraftPlacement(Node node, Draft draft) {
         change(placement -> showing(placement, shards));
     }
 
+    /** For a swap that rewrites the table's file. That changes its shards only if it gains or loses its row files. */
+    void showRewritten(Base was, Base now) {
+        if (now.file().shards() != was.file().shards()) {
+            showFile(now.file().shards());
+        }
+    }
+
     /** Gives a dropped table the settings back that it had. */
     void bringBack(Base.Dropped dropped, int shards) {
         Placement had = Placement.FAMILY.decoder().apply(dropped.settings());
@@ -42,7 +49,8 @@ record DraftPlacement(Node node, Draft draft) {
         Placement next = change.apply(
                 record.value() != null
                         ? record.get()
-                        : placed(Placement.of(node.settings().defaultCopies())));
+                        : placed(Placement.of(node.settings().defaultCopies())
+                                .withShards(node.settings().defaultShards())));
         if (next.equals(record.value())) {
             draft.transaction().require(record.unchanged());
         } else {

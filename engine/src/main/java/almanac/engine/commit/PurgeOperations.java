@@ -116,6 +116,7 @@ public final class PurgeOperations {
                 was.version(),
                 old.lineage().purged(was.version()).with(draft.table().deliveries()));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
+        new DraftPlacement(node, draft).showRewritten(old, base);
         draft.set(new Table(snapshot, base));
         Versioned<Erasure> earlier =
                 node.catalog().read(Erasure.FAMILY, draft.name().toString());

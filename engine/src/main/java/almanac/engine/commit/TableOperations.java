@@ -16,6 +16,7 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.storage.Damage;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.Address;
+import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
@@ -118,6 +119,14 @@ final class TableOperations {
                 Objects.requireNonNullElse(configure.copies(), was.copies()),
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
                 configure.policy().or(was.policy()));
+        Integer shards = configure.shards();
+        if (shards != null) {
+            if (shards > 1 && table.schema().match() == KeyKind.Match.CIDR) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "A table with match=cidr can't be split, since the ranges around one address may be in any shard. Give shards as 1 or auto.");
+            }
+            next = next.withShards(shards == Operation.Configure.AUTO_SHARDS ? null : shards);
+        }
         draft.transaction().replace(record, placement.withMoreHolders(next));
         return new Outcome.Committed(table.version());
     }
@@ -143,6 +152,7 @@ final class TableOperations {
         if (!base.equals(table.base())
                 && !Fold.isRaced(node.catalog(), draft.name())
                 && draft.guard(List.of(fold.guard()))) {
+            placement.showRewritten(table.base(), base);
             draft.set(table.with(base));
         }
         return new Outcome.Done();

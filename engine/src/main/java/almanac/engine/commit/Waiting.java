@@ -5,6 +5,9 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Write;
+import almanac.format.cells.Key;
+import almanac.format.snapshot.Table;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,16 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
     boolean readsRows() {
         return write.operation() instanceof Operation.EditRows rows
                 && rows.edits().stream().anyMatch(Edit::readsRow);
+    }
+
+    /** Of the edits that read their rows. */
+    List<Key> keysRead(Table table) {
+        return write.operation() instanceof Operation.EditRows rows
+                ? rows.edits().stream()
+                        .filter(Edit::readsRow)
+                        .map(edit -> RowEdits.keyOf(table, edit))
+                        .toList()
+                : List.of();
     }
 
     boolean isEdit() {

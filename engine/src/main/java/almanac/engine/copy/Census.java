@@ -3,17 +3,20 @@ package almanac.engine.copy;
 import almanac.engine.cluster.Call;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
+import almanac.engine.storage.FileRows;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
+import almanac.format.codec.Stripes;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Base;
 import almanac.format.view.Overlay;
 import almanac.format.view.TableView;
@@ -46,43 +49,63 @@ public final class Census {
         }
     }
 
-    /** What wasn't asked for is 0, and so is the version of a copy that isn't loaded. */
-    public record Report(long version, long rows, long digest) {}
+    /** What wasn't asked for is 0, and so is the version of a copy that isn't loaded. A digest and its rows are of the copy's stripes. */
+    public record Report(long version, long rows, long digest, StripeSet stripes) {
+        Report(long version, long rows) {
+            this(version, rows, 0, StripeSet.ALL);
+        }
+    }
 
     private static final int LOOKUP_BYTES = 4 << 20;
-    private static final int KEYS_AT_ONCE = 1024;
+    private static final int KEYS_AT_ONCE = 4096;
     private static final int SLICES_AT_ONCE = 4;
 
     private final Scheduler scheduler;
     private final int sliceBytes;
     private final Copies copies;
+    private final FileRows fileRows;
     private final Map<Copy, CompletableFuture<Boolean>> counting = new HashMap<>();
 
-    Census(Scheduler scheduler, int sliceBytes, Copies copies) {
+    Census(Scheduler scheduler, int sliceBytes, Copies copies, FileRows fileRows) {
+        this.fileRows = fileRows;
         this.scheduler = scheduler;
         this.sliceBytes = sliceBytes;
         this.copies = copies;
     }
 
-    /** The rows of a table, and a sum of their hashes, in whichever order and pieces they are read. Any thread. */
+    /** The rows of a table, and a sum of their hashes, for each stripe, in whichever order and pieces they are read. Any thread. */
     public static final class Digest {
         private final KeyHash hash = new KeyHash(0);
-        private final LongAdder rows = new LongAdder();
-        private final LongAdder sum = new LongAdder();
+        private final KeyHash tableHash;
+        private final long[] rows = new long[Stripes.COUNT];
+        private final long[] sums = new long[Stripes.COUNT];
+
+        public Digest(KeyHash tableHash) {
+            this.tableHash = tableHash;
+        }
 
         public Digest add(Records records) {
-            long count = 0;
-            long total = 0;
-            for (; records.next(); count++) {
-                total += hash.of(records.array(), records.start(), records.length());
+            long[] moreRows = new long[Stripes.COUNT];
+            long[] moreSums = new long[Stripes.COUNT];
+            while (records.next()) {
+                int stripe = Stripes.of(tableHash.of(records.key()));
+                moreRows[stripe]++;
+                moreSums[stripe] += hash.of(records.array(), records.start(), records.length());
             }
-            rows.add(count);
-            sum.add(total);
+            synchronized (this) {
+                Arrays.setAll(rows, stripe -> rows[stripe] + moreRows[stripe]);
+                Arrays.setAll(sums, stripe -> sums[stripe] + moreSums[stripe]);
+            }
             return this;
         }
 
-        public Report of(long version) {
-            return new Report(version, rows.sum(), sum.sum());
+        public synchronized Report of(long version, StripeSet stripes) {
+            List<Integer> each = stripes.shards(Stripes.COUNT);
+            return new Report(
+                    version,
+                    each.stream().mapToLong(stripe -> rows[stripe]).sum(),
+                    each.stream().mapToLong(stripe -> sums[stripe]).sum(),
+                    stripes);
         }
     }
 
@@ -90,12 +113,12 @@ public final class Census {
         Copy copy = copies.await(ask.table(), ask.version(), ask.waitMillis());
         TableView view = copy == null ? null : copy.view();
         if (copy == null || view == null || ask.depth() == Depth.VERSION) {
-            return new Report(view == null ? 0 : view.version(), 0, 0);
+            return new Report(view == null ? 0 : view.version(), 0);
         }
         return copies.keepingFiles(
                 copy,
                 view,
-                () -> ask.depth() == Depth.ROWS ? new Report(view.version(), count(copy, view), 0) : digest(view));
+                () -> ask.depth() == Depth.ROWS ? new Report(view.version(), count(copy, view)) : digest(view));
     }
 
     /** What a layer of edits adds depends only on the rows below it, which no compaction changes; so each is counted once. */
@@ -123,7 +146,7 @@ public final class Census {
         for (int index = 0; index < layers.size() && !layers.get(index).kind().isOfFile(); index++) {
             KeyedFile first = layers.get(index).files()[0];
             Long count = known.get(first);
-            added.put(first, count != null ? count : added(view.below(index), view.below(index + 1)));
+            added.put(first, count != null ? count : added(copy.name, view.below(index), view.below(index + 1)));
         }
         copy.rowsAdded = added;
         copy.countedBase = base.version();
@@ -131,36 +154,35 @@ public final class Census {
                 + added.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private long added(TableView with, TableView without) {
+    private long added(TableName table, TableView with, TableView without) {
         List<OpenLayer> top = with.layers().subList(0, 1);
         int bits = bitsFor(top);
         LongAdder added = new LongAdder();
-        Tasks.forEach(
-                scheduler,
-                1 << bits,
-                SLICES_AT_ONCE,
-                index -> added.add(scheduler.computed(() -> {
-                    List<byte[]> keys = new ArrayList<>();
-                    List<byte[]> partial = new ArrayList<>();
-                    long whole = 0;
-                    for (MergeCursor at = MergeCursor.of(top, with.hash(), new Slice(bits, index)); at.next(); ) {
-                        keys.add(at.key().bytes());
-                        if (at.value().needsFile()) {
-                            partial.add(keys.getLast());
-                        } else if (!at.kind().deletes()) {
-                            whole++;
-                        }
+        Tasks.forEach(scheduler, 1 << bits, SLICES_AT_ONCE, index -> {
+            List<byte[]> keys = new ArrayList<>();
+            List<byte[]> partial = new ArrayList<>();
+            added.add(scheduler.computed(() -> {
+                long whole = 0;
+                for (MergeCursor at = MergeCursor.of(top, with.hash(), new Slice(bits, index)); at.next(); ) {
+                    keys.add(at.key().bytes());
+                    if (at.value().needsFile()) {
+                        partial.add(keys.getLast());
+                    } else if (!at.kind().deletes()) {
+                        whole++;
                     }
-                    return whole + rowsAmong(partial, with) - rowsAmong(keys, without);
-                })));
+                }
+                return whole;
+            }));
+            added.add(rowsAmong(table, partial, with) - rowsAmong(table, keys, without));
+        });
         return added.sum();
     }
 
-    private static long rowsAmong(List<byte[]> keys, TableView view) {
+    private long rowsAmong(TableName table, List<byte[]> keys, TableView view) {
         long found = 0;
         for (int from = 0; from < keys.size(); ) {
             List<byte[]> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
-            Rows rows = view.lookupFirst(Keys.of(some.size(), some::get), LOOKUP_BYTES);
+            Rows rows = fileRows.lookupFirst(table, view, Keys.of(some.size(), some::get), LOOKUP_BYTES);
             found += IntStream.range(0, rows.count()).filter(rows::found).count();
             from += rows.count();
         }
@@ -168,7 +190,7 @@ public final class Census {
     }
 
     private Report digest(TableView view) {
-        Digest digest = new Digest();
+        Digest digest = new Digest(view.hash());
         List<OpenLayer> layers = view.layers();
         IndexedRows rows = view.rows();
         if (rows != null) {
@@ -178,7 +200,7 @@ public final class Census {
                     2,
                     file -> scheduler.computed(() -> {
                         Encoder shown = new Encoder();
-                        rows.all().forEachBatch(file, records -> {
+                        rows.all().forEachBatch(file, rows.stripes(), records -> {
                             shown.clear();
                             Overlay.addShown(layers, view.hash(), records, shown);
                             digest.add(Records.of(shown));
@@ -193,7 +215,7 @@ public final class Census {
                 2,
                 index -> scheduler.computed(() -> digest.add(MergeCursor.of(layers, view.hash(), new Slice(bits, index))
                         .rows())));
-        return digest.of(view.version());
+        return digest.of(view.version(), view.stripes());
     }
 
     private int bitsFor(List<OpenLayer> layers) {

@@ -95,7 +95,9 @@ public final class Copies {
 
     public void start(Calls calls) {
         staged.start(calls);
-        calls.answer(Census.Ask.class, new Census(scheduler, settings.sizes().sliceBytes(), this)::answer);
+        calls.answer(
+                Census.Ask.class,
+                new Census(scheduler, settings.sizes().sliceBytes(), this, files.elsewhere())::answer);
         calls.answer(FileReads.Find.class, new FileReads(self, scheduler, this)::answer);
 
         calls.answer(Holdings.Ask.class, new Holdings(this)::answer);

@@ -2,6 +2,7 @@ package almanac.engine.copy;
 
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
 import almanac.engine.storage.Residence;
@@ -27,7 +28,8 @@ public record CopyFiles(
         OpenRowSets sets,
         LateRoutes routes,
         CopyRanges ranges,
-        OwnShare share) {
+        OwnShare share,
+        FileRows elsewhere) {
     /** Readers of the last changes before a replace still look rows up in the file before it. */
     private static final long OLD_ROWS_MILLIS = 3000;
 

@@ -15,7 +15,7 @@ public record FileReads(String self, Scheduler scheduler, Copies copies) {
     private static final long CATCH_UP_MILLIS = 500;
 
     /**
-     * The reply has the rows of as many of the first keys as fit, in the file of the base that has that version.
+     * The reply has the rows of as many of the first keys as fit and are in its shards, in the file of the base that has that version.
      *
      * @param generation of the table's pointer, which the copy must have reached. A purge changes the file and no version
      */
@@ -44,7 +44,25 @@ public record FileReads(String self, Scheduler scheduler, Copies copies) {
         TableView view = loaded.view();
         TableView file = view.below((int)
                 view.layers().stream().filter(layer -> !layer.kind().isOfFile()).count());
-        return copies.keepingFiles(
-                copy, view, () -> scheduler.computed(() -> file.lookupFirst(find.keys(), REPLY_BYTES)));
+        Rows rows = copies.keepingFiles(
+                copy,
+                view,
+                () -> scheduler.computed(() -> file.lookupFirst(firstHeld(file, find.keys()), REPLY_BYTES)));
+        if (rows.count() == 0) {
+            throw ErrorCode.UNAVAILABLE.because("The copy on " + self + " doesn't have that shard now.");
+        }
+        return rows;
+    }
+
+    private static Keys firstHeld(TableView view, Keys keys) {
+        if (view.isWhole()) {
+            return keys;
+        }
+        int count = 0;
+        while (count < keys.count()
+                && view.stripes().holds(view.hash().of(keys.bytes(), keys.start(count), keys.length(count)))) {
+            count++;
+        }
+        return keys.first(count);
     }
 }

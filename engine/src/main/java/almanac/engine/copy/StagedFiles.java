@@ -37,9 +37,15 @@ public final class StagedFiles {
     /** After this long its files go even so. They are fetched again if it does go on. */
     private static final long IDLE_MILLIS = 600_000;
 
-    /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
+    /** Asks a serving node to fetch a file, or these stripes of a row file, and to keep it until the record that guards it is gone. */
     @JsonTypeName("stage")
-    public record Stage(TableName table, PointerStore.Condition guard, long seed, FileRef file, MappedFiles.Route route)
+    public record Stage(
+            TableName table,
+            PointerStore.Condition guard,
+            long seed,
+            FileRef file,
+            StripeSet stripes,
+            MappedFiles.Route route)
             implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {
@@ -47,9 +53,10 @@ public final class StagedFiles {
         }
     }
 
-    /** As {@link Stage}, for a whole row set and its index. The reply is false if another upload has the table's turn. */
+    /** As {@link Stage}, for all the files of a row set and its index. The reply is false if another upload has the table's turn. */
     @JsonTypeName("index-rows")
-    public record Index(TableName table, PointerStore.Condition guard, long seed, RowSet set) implements Call<Boolean> {
+    public record Index(TableName table, PointerStore.Condition guard, long seed, RowSet set, StripeSet stripes)
+            implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
@@ -61,8 +68,8 @@ public final class StagedFiles {
         final TableName table;
         final PointerStore.Condition guard;
         final Set<FileRef> keyed = new LinkedHashSet<>();
-        final Set<FileRef> rowFiles = new LinkedHashSet<>();
-        final List<RowSet> sets = new ArrayList<>();
+        final Map<FileRef, StripeSet> rowFiles = new LinkedHashMap<>();
+        final List<Index> sets = new ArrayList<>();
         /** Whether it didn't all fit on the disk. None of it is kept then. */
         boolean outgrewDisk;
 
@@ -115,7 +122,7 @@ public final class StagedFiles {
     }
 
     void drop(RowSet set) {
-        drop(held -> held.sets.contains(set));
+        drop(held -> held.sets.stream().anyMatch(index -> index.set().equals(set)));
     }
 
     private boolean stage(Stage stage) {
@@ -134,30 +141,32 @@ public final class StagedFiles {
             }
             return await(held, opening);
         }
-        CompletableFuture<?> opening = sets.acquireFile(file, StripeSet.ALL, new KeyHash(stage.seed()), stage.route());
-        if (!held.rowFiles.add(file)) {
-            sets.releaseFile(file, StripeSet.ALL);
+        CompletableFuture<?> opening =
+                sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), stage.route());
+        StripeSet before = held.rowFiles.put(file, stage.stripes());
+        if (before != null) {
+            sets.releaseFile(file, before);
         }
         return await(held, opening);
     }
 
     /** The upload that is ready to commit goes before one that is still arriving. */
     private boolean index(Index index) {
-        if (!sets.isOpen(index.set(), StripeSet.ALL) && !takesTurn(index.table(), index.guard(), 0)) {
+        if (!sets.isOpen(index.set(), index.stripes()) && !takesTurn(index.table(), index.guard(), 0)) {
             return false;
         }
         Held held = heldFor(index.table(), index.guard());
         if (held.outgrewDisk) {
             return false;
         }
-        held.sets.add(index.set());
+        held.sets.add(index);
         await(
                 held,
                 sets.acquire(
                         index.set(),
-                        StripeSet.ALL,
+                        index.stripes(),
                         new KeyHash(index.seed()),
-                        routes.partners(index.table()),
+                        index.stripes().isAll() ? routes.partners(index.table()) : OpenRowSets.Partners.NONE,
                         () -> routes.plan(index.table(), index.set().files())));
         dropRowFiles(held);
         return true;
@@ -212,13 +221,13 @@ public final class StagedFiles {
     private void release(Held held) {
         held.keyed.forEach(files::release);
         held.keyed.clear();
-        held.sets.forEach(set -> sets.release(set, StripeSet.ALL));
+        held.sets.forEach(index -> sets.release(index.set(), index.stripes()));
         held.sets.clear();
         dropRowFiles(held);
     }
 
     private void dropRowFiles(Held held) {
-        held.rowFiles.forEach(file -> sets.releaseFile(file, StripeSet.ALL));
+        held.rowFiles.forEach(sets::releaseFile);
         held.rowFiles.clear();
     }
 }

@@ -2,6 +2,7 @@ package almanac.engine.core;
 
 import almanac.format.rule.Terms;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator may set for a cluster.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param cacheBytes for small files and filters, on each node
  * @param tenantLimits the defaults for all tenants; one that is left out has its standard value
  * @param defaultCopies how many copies a new table gets
+ * @param defaultShards its number of shards, or null for {@code auto}
  * @param defaultOnClash for uploads to the tables that have no such setting
  */
 public record Settings(
@@ -25,6 +27,7 @@ public record Settings(
         Sizes sizes,
         Map<Limit, Long> tenantLimits,
         int defaultCopies,
+        @Nullable Integer defaultShards,
         Terms.OnClash defaultOnClash) {
 
     /**

@@ -1,6 +1,7 @@
 package almanac.engine.maintain;
 
 import almanac.engine.build.FileBuilder;
+import almanac.engine.build.NextHolders;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
@@ -17,6 +18,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
+import almanac.format.cells.KeyKind;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Run;
@@ -130,9 +132,12 @@ public final class Folds {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop, objects);
             staging.add(file.files());
         } else {
+            int shards = source.hasRowFiles() || table.schema().match() == KeyKind.Match.CIDR
+                    ? source.shards()
+                    : new NextHolders(node, name).choose(rows.copyBytes());
             file = new FileLayer(
                     FileSet.EMPTY,
-                    FileBuilder.saved(rows, objects),
+                    FileBuilder.saved(rows, objects).inShards(shards),
                     List.of(),
                     rows.rows(),
                     source.endsWithLineBreak());

@@ -23,6 +23,7 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.RecentPacks;
+import almanac.engine.storage.RowHosts;
 import almanac.engine.storage.SliceReader;
 import almanac.engine.storage.Snapshots;
 import almanac.engine.storage.StoredFiles;
@@ -89,7 +90,7 @@ public record Node(
                 new Claims(id, scheduler, catalog, calls),
                 files,
                 layers,
-                new FileRows(id, scheduler, calls, members, holders, layers),
+                new FileRows(scheduler, new RowHosts(id, scheduler, calls, members, holders), layers),
                 new Snapshots(scheduler, files, settings),
                 new Workspace(
                         scheduler, 2 * settings.cacheBytes(), settings.sizes().smallStepBytes()));

@@ -11,8 +11,15 @@ import almanac.format.snapshot.FileLayer;
  * @param usedBytes what the file's differences have now
  */
 public record DifferenceRoom(long shareBytes, long usedBytes) {
+    /** A node holds about so many of a file's shards, and all of its differences. */
+    private static final int SHARDS_HELD = 4;
+
+    /** With less room still, merges would have a file folded all the time. */
+    private static final int MOST_PARTS = 16;
+
     public static DifferenceRoom of(FileLayer file, Settings.Sizes sizes) {
-        return new DifferenceRoom(file.recordBytes() * sizes.differencePercent() / 100, Run.bytes(file.differences()));
+        long heldBytes = file.recordBytes() / Math.clamp(file.shards() / SHARDS_HELD, 1, MOST_PARTS);
+        return new DifferenceRoom(heldBytes * sizes.differencePercent() / 100, Run.bytes(file.differences()));
     }
 
     public boolean isFoldDue() {

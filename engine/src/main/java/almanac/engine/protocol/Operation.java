@@ -44,16 +44,20 @@ public sealed interface Operation {
     /**
      * Changes the table's settings, and not its version. A null leaves that setting as it is.
      *
+     * @param shards a number, or {@link #AUTO_SHARDS}
      * @param ifMatch the settings must have one of these quoted tags, or any if {@code *} is among them
      */
     @JsonTypeName("configure")
     record Configure(
             Request request,
             @Nullable Integer copies,
+            @Nullable Integer shards,
             @Nullable Boolean overwriteEdits,
             EditPolicy policy,
             @Nullable List<String> ifMatch)
-            implements Operation {}
+            implements Operation {
+        public static final int AUTO_SHARDS = 0;
+    }
 
     /** Gives a request the outcome that was decided elsewhere, and changes records with it, unless its key has one. */
     @JsonTypeName("settle")

@@ -1,5 +1,7 @@
 package almanac.engine.rebase;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.core.TableName;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
@@ -19,6 +21,7 @@ import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -223,9 +226,13 @@ final class Batches {
             return Optional.empty();
         }
         IndexedRows near = nearby.rowsOf(set);
+        boolean isNear = near != null
+                && (near.stripes().isAll()
+                        || near.stripes().holdsAll(node.compute(() -> StripeSet.of(keys, table.hash()))));
         return Optional.of(
-                near != null
-                        ? node.compute(() -> RowSetHost.find(near, source.seed(), keys))
+                isNear
+                        ? node.compute(() ->
+                                RowSetHost.find(requireNonNull(near), source.seed(), keys, RowSetHost.REPLY_BYTES))
                         : node.fileRows().findFirst(source, keys, lane));
     }
 

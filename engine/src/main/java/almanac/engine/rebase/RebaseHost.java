@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out partitions of a {@link Round} on a serving node. A table's holders have its edits and both files at hand, so
- * only what changes travels. A builder that gets no answer does the work itself.
+ * only what changes travels. Where the files have shards, a host reads those that it lacks at their holders. A builder that gets no answer does the work itself.
  */
 public final class RebaseHost {
     /** Partitions at once. Each keeps about one thread busy, beside the lookups. */
@@ -106,13 +106,12 @@ public final class RebaseHost {
                 .map(FileLayer::rowSet)
                 .filter(set -> !set.isEmpty())
                 .toList();
+        boolean isSplit = sets.stream().anyMatch(set -> set.shards() > 1);
+        Slice partition = new Slice(round.partitionBits(node.sizes()), meet.partition());
         int memoryBytes = node.sizes().runFileBytes();
         try (Charge _ = budget.charge(SHARE, Math.min(memoryBytes, budget.bytes() / 4 / AT_ONCE));
-                Nearby nearby = local.borrow(
-                        round.files(),
-                        sets,
-                        StripeSet.of(new Slice(round.partitionBits(node.sizes()), meet.partition())))) {
-            if (nearby.rows().size() < sets.size()) {
+                Nearby nearby = local.borrow(round.files(), sets, StripeSet.ofKey(partition.firstHash()))) {
+            if (!isSplit && nearby.rows().size() < sets.size()) {
                 throw ErrorCode.UNAVAILABLE.because("No copy of " + meet.table() + " has those rows now.");
             }
             Batches batches =

@@ -16,6 +16,7 @@ import almanac.format.cells.KeyHash;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
+import almanac.format.rows.StripeSet;
 import almanac.format.rule.Presumptions;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
@@ -269,6 +270,10 @@ public final class Rebaser {
     private final class Work {
         final Round round;
         final int partitionBits;
+
+        /** Of the file that the upload leaves. */
+        final int shards;
+
         final Batches batches;
         final int atOnceHere =
                 Math.clamp(node.settings().cacheBytes() / 2 / node.sizes().runFileBytes(), 4, 32);
@@ -287,13 +292,16 @@ public final class Rebaser {
         Work(Round round) {
             this.round = round;
             this.partitionBits = round.partitionBits(node.sizes());
+            this.shards = replacement.fileOver(round.table()).shards();
             this.batches = batches(round.table());
             this.storedBelow = round.soFar().report().storedBelow();
             long bytes = Run.bytes(round.runs()) + Run.bytes(round.soFar().seen());
             if (partitionBits > 0
                     || (objects != null
                             && bytes > (long) FEW_SLICES * node.sizes().sliceBytes())) {
-                List<String> live = node.holders().liveOfFile(name);
+                List<String> live = node.holders().sharding(name, shards).holders().stream()
+                        .filter(node.members()::isLive)
+                        .toList();
                 // One more than a holder works on, so that it doesn't idle while a reply travels.
                 Collections.nCopies(RebaseHost.AT_ONCE + 1, live).forEach(hosts::addAll);
             }
@@ -340,11 +348,20 @@ public final class Rebaser {
                     soFar.endings().and(unsettled, traces.finish()));
         }
 
+        /** Takes one that has the partition's rows, if such a one is free. */
+        private @Nullable String hostFor(int partition) {
+            int shard = StripeSet.shardOf(new Slice(partitionBits, partition).firstHash(), shards);
+            List<String> nearest = node.holders().sharding(name, shards).holdersOf(shard);
+            String host = hosts.stream().filter(nearest::contains).findFirst().orElse(hosts.peek());
+            hosts.remove(host);
+            return host;
+        }
+
         private Round.Met meet(int partition) {
             if (isStopped) {
                 throw ErrorCode.UNAVAILABLE.because("The upload no longer needs this round.");
             }
-            for (String host = hosts.poll(); host != null; host = hosts.poll()) {
+            for (String host = hostFor(partition); host != null; host = hostFor(partition)) {
                 try {
                     Round.Met met = node.members()
                             .call(

@@ -1,46 +1,40 @@
 package almanac.engine.storage;
 
-import almanac.engine.catalog.Holders;
-import almanac.engine.cluster.Call;
-import almanac.engine.cluster.Calls;
-import almanac.engine.cluster.Members;
-import almanac.engine.core.ErrorCode;
-import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.keyed.Layer;
+import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
-import almanac.format.rows.RowSet;
+import almanac.format.rows.DuplicateList;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import java.util.ArrayList;
+import almanac.format.view.PartialLookup;
+import almanac.format.view.TableView;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table's last file by key: its keyed files from the store, and its row files through a {@link RowSetHost}. */
 public final class FileRows {
-    /** An edit that waits this long for one holder asks the next too. */
-    private static final long HEDGE_MILLIS = 25;
+    /** Up to here, sorting keys out costs less than handing them to another thread. */
+    private static final int FEW_KEYS = 256;
 
-    private static final long PROMPT_MILLIS = 1000;
-    private static final long BULK_MILLIS = 30_000;
+    /** A reply may pass its size by a row, so this bounds what wide rows take. */
+    private static final int HOSTS_AT_ONCE = 16;
 
-    /** A builder may first have to fetch the files and index them. */
-    private static final long OPENING_MILLIS = 3_600_000;
+    private static final Keys NO_KEYS = Keys.of(List.of());
 
     /**
      * One file of a table.
@@ -57,24 +51,13 @@ public final class FileRows {
         }
     }
 
-    private final String self;
     private final Scheduler scheduler;
-    private final Calls calls;
-    private final Members members;
-    private final Holders holders;
+    private final RowHosts hosts;
     private final LayerReader layers;
-    /** The tables whose rows no holder gave when last asked, and no builder has given since. */
-    private final Set<TableName> unopened = new HashSet<>();
 
-    private int turn;
-
-    public FileRows(
-            String self, Scheduler scheduler, Calls calls, Members members, Holders holders, LayerReader layers) {
-        this.self = self;
+    public FileRows(Scheduler scheduler, RowHosts hosts, LayerReader layers) {
         this.scheduler = scheduler;
-        this.calls = calls;
-        this.members = members;
-        this.holders = holders;
+        this.hosts = hosts;
         this.layers = layers;
     }
 
@@ -134,76 +117,85 @@ public final class FileRows {
 
     /** Looks in the row files alone, for as many of the first keys as have a few megabytes of rows. */
     public Rows findFirst(Source source, Keys keys, Lane lane) {
-        return ask(source, subject -> new RowSetHost.Find(subject, keys), lane);
+        boolean isFew = keys.count() <= FEW_KEYS;
+        KeyHash hash = new KeyHash(source.seed());
+        if (source.file().shards() == 1) {
+            return ask(source, 0, isFew ? StripeSet.of(keys, hash) : StripeSet.ALL, keys, RowSetHost.REPLY_BYTES, lane);
+        }
+        int[] teams = hosts.teamsOf(source);
+        SplitKeys split =
+                isFew ? new SplitKeys(keys, hash, teams) : scheduler.computed(() -> new SplitKeys(keys, hash, teams));
+        Rows[] replies = new Rows[split.pieces().size()];
+        Tasks.forEach(scheduler, replies.length, HOSTS_AT_ONCE, index -> {
+            SplitKeys.Piece piece = split.pieces().get(index);
+            int bytes = (int) ((long) RowSetHost.REPLY_BYTES * piece.keys().count() / keys.count());
+            replies[index] = ask(source, piece.shard(), piece.stripes(), piece.keys(), bytes, lane);
+        });
+        return isFew ? split.joined(List.of(replies)) : scheduler.computed(() -> split.joined(List.of(replies)));
+    }
+
+    /** As {@link TableView#lookupFirst}, for a view that may lack shards. The rows of those come from their holders. */
+    public Rows lookupFirst(TableName table, TableView view, Keys keys, int maxBytes) {
+        if (view.isWhole()) {
+            return scheduler.computed(() -> view.lookupFirst(keys, maxBytes));
+        }
+        for (int count = keys.count(); ; count = Math.max(1, count / 4)) {
+            Keys first = keys.first(count);
+            PartialLookup lookup = scheduler.computed(
+                    () -> view.beginStored(first, first.count() <= 1 ? Integer.MAX_VALUE : maxBytes));
+            Source source = new Source(table, view.hash().seed(), FileLayer.of(lookup.set()), false);
+            Rows others = findFirst(source, lookup.missing(), Lane.BULK);
+            Rows all = others.count() < lookup.missing().count()
+                    ? null
+                    : scheduler
+                            .computed(() -> Optional.ofNullable(lookup.finish(others)))
+                            .orElse(null);
+            if (all != null) {
+                return all;
+            }
+        }
     }
 
     /** Whether a read of the table's row files, if it has any, may have to wait until a builder has opened them. */
     public boolean mayBeUnopened(TableName table) {
-        return unopened.contains(table) || holders.liveOfFile(table).isEmpty();
+        return hosts.mayBeUnopened(table);
     }
 
-    /** Returns once some node answers from the row files, and throws if none does within a few seconds. */
-    public void awaitOpen(Source source) {
+    /** Returns once some nodes answer for these keys from the row files, and throws unless they do within a few seconds. */
+    public void awaitOpen(Source source, List<Key> keys) {
         if (!source.file().rowSet().isEmpty()) {
-            findFirst(source, Keys.of(List.of("any")), Lane.PROMPT);
+            findFirst(source, Keys.of(keys.size(), index -> keys.get(index).bytes()), Lane.PROMPT);
         }
-        unopened.remove(source.table());
+        hosts.noteOpen(source.table());
     }
 
-    /** Where no copy is alive, waits until a builder has opened the row files. That may take too long for a step in the workspace. */
+    /** Waits until a builder has opened the shards that have no live copy. That may take too long for a step in the workspace. */
     public void openIfUnheld(Source source) {
-        if (!source.file().rowSet().isEmpty() && mayBeUnopened(source.table())) {
-            findFirst(source, Keys.of(List.of("any")), Lane.BULK);
+        if (source.file().rowSet().isEmpty()) {
+            return;
+        }
+        for (int shard : IntStream.of(hosts.teamsOf(source)).distinct().toArray()) {
+            if (hosts.mayBeUnopened(source, shard)) {
+                ask(source, shard, StripeSet.ofShard(shard, source.file().shards()), NO_KEYS, 0, Lane.BULK);
+            }
         }
     }
 
     /** See {@link RowSetHost.ListDuplicates}. */
     public List<byte[]> duplicates(Source source, int firstPartition) {
-        return ask(source, subject -> new RowSetHost.ListDuplicates(subject, firstPartition), Lane.BULK)
+        int shards = source.file().shards();
+        Slice first = new Slice(DuplicateList.sliceBits(source.file().rowSet()), firstPartition);
+        int shard = StripeSet.shardOf(first.firstHash(), shards);
+        return hosts.ask(
+                        source,
+                        shard,
+                        StripeSet.ofShard(shard, shards),
+                        subject -> new RowSetHost.ListDuplicates(subject, firstPartition),
+                        Lane.BULK)
                 .partitions();
     }
 
-    private <R> R ask(Source source, Function<RowSetHost.Subject, Call<R>> call, Lane lane) {
-        RowSet set = source.file().rowSet();
-        Call<R> ifOpen = call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), null));
-        long timeoutMillis = lane == Lane.PROMPT ? PROMPT_MILLIS : BULK_MILLIS;
-        CompletableFuture<R> answer = new CompletableFuture<>();
-        List<CompletableFuture<Boolean>> asked = new ArrayList<>();
-        for (String holder : hostsOf(source.table())) {
-            asked.add(calls.send(holder, ifOpen, timeoutMillis)
-                    .handle((reply, failure) -> failure == null && answer.complete(reply)));
-            scheduler.awaitDone(
-                    CompletableFuture.anyOf(answer, asked.getLast()),
-                    lane == Lane.PROMPT ? HEDGE_MILLIS : PROMPT_MILLIS);
-            if (answer.isDone()) {
-                break;
-            }
-        }
-        scheduler.await(
-                CompletableFuture.anyOf(answer, CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))));
-        if (answer.isDone()) {
-            return scheduler.await(answer);
-        }
-        if (!source.mayOpen()) {
-            throw ErrorCode.UNAVAILABLE.because("No copy of " + source.table() + " answers. Try again.");
-        }
-        String builder = members.with(Role.BUILD).contains(self)
-                ? self
-                : members.ranked(Role.BUILD, source.table().toString()).getFirst();
-        Call<R> opening = call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), set));
-        if (lane != Lane.PROMPT) {
-            return members.call(builder, opening, OPENING_MILLIS);
-        }
-        unopened.add(source.table());
-        R reply = members.call(builder, opening, 3 * PROMPT_MILLIS);
-        unopened.remove(source.table());
-        return reply;
-    }
-
-    /** The live holders, starting with another each time. */
-    private List<String> hostsOf(TableName table) {
-        List<String> hosts = new ArrayList<>(holders.liveOfFile(table));
-        Collections.rotate(hosts, turn++);
-        return hosts;
+    private Rows ask(Source source, int shard, StripeSet needed, Keys keys, int replyBytes, Lane lane) {
+        return hosts.ask(source, shard, needed, subject -> new RowSetHost.Find(subject, keys, replyBytes), lane);
     }
 }

@@ -21,6 +21,11 @@ final class OpenRowFiles {
     /** Each is on the heap until it is written. */
     private static final int EXCERPTS_AT_ONCE = 4;
 
+    /** Those of a few stripes are mostly round trips, and an edit may be waiting for them. */
+    private static final int THIN_EXCERPTS_AT_ONCE = 16;
+
+    private static final int THIN_STRIPES = 4;
+
     /** What costs as much as a request: to a store node, and to a bucket. */
     private static final int GAP_BYTES = 32 << 10;
 
@@ -48,12 +53,14 @@ final class OpenRowFiles {
     private final ObjectStore store;
     private final Shared<Kept, MemorySegment> mapped;
     private final Permits excerpts;
+    private final Permits thinExcerpts;
 
     OpenRowFiles(Scheduler scheduler, MappedFiles disk, ObjectStore store) {
         this.scheduler = scheduler;
         this.disk = disk;
         this.store = store;
         excerpts = new Permits(scheduler, EXCERPTS_AT_ONCE);
+        thinExcerpts = new Permits(scheduler, THIN_EXCERPTS_AT_ONCE);
         mapped = new Shared<>(scheduler, (kept, _) -> {
             if (kept.stripes().isAll()) {
                 disk.release(kept.file());
@@ -78,7 +85,8 @@ final class OpenRowFiles {
 
     private MemorySegment foundOrFetched(Kept kept) {
         MemorySegment found = scheduler.await(disk.find(kept.name()).exceptionally(_ -> null));
-        return found != null ? found : excerpts.with(() -> fetch(kept));
+        Permits turns = kept.stripes().count() <= THIN_STRIPES ? thinExcerpts : excerpts;
+        return found != null ? found : turns.with(() -> fetch(kept));
     }
 
     private MemorySegment fetch(Kept kept) {

@@ -66,10 +66,13 @@ public final class OpenRowSets {
             return new Holding(rows.set(), rows.stripes());
         }
 
+        /** A copy that only follows the edits needs none. */
         List<OpenRowFiles.Kept> files() {
-            return set.files().stream()
-                    .map(file -> new OpenRowFiles.Kept(file, stripes))
-                    .toList();
+            return stripes.isEmpty()
+                    ? List.of()
+                    : set.files().stream()
+                            .map(file -> new OpenRowFiles.Kept(file, stripes))
+                            .toList();
         }
 
         long bytes() {
@@ -151,7 +154,10 @@ public final class OpenRowSets {
     public CompletableFuture<IndexedRows> acquire(
             RowSet set, StripeSet stripes, KeyHash hash, Partners partners, Supplier<Map<FileRef, Route>> routes) {
         Holding holding = new Holding(set, stripes);
-        return indexed.acquire(holding, () -> scheduler.spawn(() -> open(holding, hash, partners, routes.get())))
+        return indexed.acquire(
+                        holding,
+                        () -> scheduler.spawn(
+                                () -> open(holding, hash, partners, stripes.isEmpty() ? Map.of() : routes.get())))
                 .thenApply(Open::rows);
     }
 
@@ -242,8 +248,8 @@ public final class OpenRowSets {
             Residence ofIndex = residences.create();
             List<Source> mappings = awaitEach(
                     residence,
-                    set.files().stream()
-                            .map(file -> requireNonNull(files.get(file)))
+                    wanted.stream()
+                            .map(kept -> requireNonNull(files.get(kept.file())))
                             .toList());
             try {
                 OpenRows unindexed = scheduler.computed(() -> new OpenRows(

@@ -7,6 +7,7 @@ import almanac.engine.cluster.Calls;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
@@ -14,7 +15,9 @@ import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.DuplicateList;
+import almanac.format.rows.IndexLayout;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import almanac.format.view.TableView;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a row set by key for other nodes. The store has no index of one, so this is the only way to its rows by key. A
- * table's holders have its set open anyway; a builder opens any that it is sent.
+ * table's holders have their shards open anyway; a builder opens any that it is sent.
  */
 public final class RowSetHost {
     /** A reply holds about this much, and at least one row. */
@@ -37,20 +40,39 @@ public final class RowSetHost {
     /** Up to here the lookup costs less than handing it to another thread. */
     private static final int FEW_KEYS = 64;
 
-    /** {@code files} is null if the node should answer only from what it has open. */
-    public record Subject(
-            TableName table, long id, long seed, @Nullable RowSet files) {}
+    /** A few keys are answered from their own partitions of the index, if the rest is at least so many times as much. */
+    private static final int GLIMPSE_GAIN = 4;
 
-    /** The reply has the rows of as many of the first keys as fit. */
+    /** Each takes a mapping for every file of its set. */
+    private static final int MOST_GLIMPSES = 8;
+
+    /** The edit that has waited for a glimpse reads its rows again within this time. */
+    private static final long GLIMPSE_MILLIS = 3000;
+
+    /** {@code opening} is null if the node should answer only from what it has open. */
+    public record Subject(
+            TableName table,
+            long id,
+            long seed,
+            StripeSet needed,
+            @Nullable Opening opening) {}
+
+    /**
+     * @param stripes of the shards for which no holder answers
+     * @param isPrompt whether edits wait for the reply
+     */
+    public record Opening(RowSet files, StripeSet stripes, boolean isPrompt) {}
+
+    /** The reply has the rows of as many of the first keys as fit in about so many bytes. */
     @JsonTypeName("find-rows")
-    public record Find(Subject subject, Keys keys) implements Call<Rows> {
+    public record Find(Subject subject, Keys keys, int replyBytes) implements Call<Rows> {
         @Override
         public Class<Rows> replyType() {
             return Rows.class;
         }
     }
 
-    /** The reply is the records of the {@link Duplicate}s of some partitions from one on: as many as fit, in key order. */
+    /** The reply is the records of the {@link Duplicate}s of some partitions from one on: as many as fit and the node has, in key order. */
     @JsonTypeName("list-duplicates")
     public record ListDuplicates(Subject subject, int firstPartition) implements Call<Duplicates> {
         @Override
@@ -67,6 +89,7 @@ public final class RowSetHost {
     private final Budget budget;
     private final long keptMillis;
     private final Consumer<TableName> onDamage;
+    private int glimpses;
 
     /** A set that was opened only to answer is kept for {@code keptMillis}. */
     public RowSetHost(
@@ -84,7 +107,7 @@ public final class RowSetHost {
                 find -> read(
                         find.subject(),
                         find.keys().count() <= FEW_KEYS,
-                        rows -> find(rows, find.subject().seed(), find.keys())));
+                        rows -> find(rows, find.subject().seed(), find.keys(), find.replyBytes())));
         calls.answer(
                 ListDuplicates.class,
                 list -> read(list.subject(), false, rows -> duplicates(rows, list.firstPartition())));
@@ -109,38 +132,71 @@ public final class RowSetHost {
     }
 
     private IndexedRows acquire(Subject subject) {
-        RowSet set = subject.files();
-        if (set == null) {
-            IndexedRows rows = sets.acquireIfOpen(subject.id(), StripeSet.ALL);
-            if (rows == null) {
-                throw ErrorCode.UNAVAILABLE.because(
-                        "No copy of " + subject.table() + " has those rows now. Try again.");
-            }
+        Opening opening = subject.opening();
+        KeyHash hash = new KeyHash(subject.seed());
+        if (opening != null && (!opening.isPrompt() || sets.isOpen(opening.files(), opening.stripes()))) {
+            return open(opening.files(), opening.stripes(), hash, keptMillis);
+        }
+        IndexedRows rows = sets.acquireIfOpen(subject.id(), subject.needed());
+        if (rows != null) {
             return rows;
         }
+        if (opening == null) {
+            throw ErrorCode.UNAVAILABLE.because("No copy of " + subject.table() + " has those rows now. Try again.");
+        }
+        StripeSet few = IndexLayout.partitionsWith(opening.files(), subject.needed());
+        boolean gains = glimpses < MOST_GLIMPSES
+                && GLIMPSE_GAIN * few.count() <= opening.stripes().count()
+                && opening.files().files().stream().noneMatch(RowFile::needsUpgrade);
+        return gains ? glimpse(opening, few, hash) : open(opening.files(), opening.stripes(), hash, keptMillis);
+    }
+
+    /** Opens just what some keys need, and only then the rest, which would hold that up. */
+    private IndexedRows glimpse(Opening opening, StripeSet few, KeyHash hash) {
+        glimpses++;
         try {
-            IndexedRows rows = scheduler.await(sets.acquire(set, StripeSet.ALL, new KeyHash(subject.seed())));
-            sets.keep(rows, keptMillis);
+            IndexedRows rows = open(opening.files(), few, hash, GLIMPSE_MILLIS);
+            scheduler.start(
+                    "open rows",
+                    () -> Tasks.attempt(
+                            "open rows",
+                            () -> sets.release(open(opening.files(), opening.stripes(), hash, keptMillis))));
+            return rows;
+        } finally {
+            scheduler.start("end a glimpse", () -> {
+                scheduler.sleep(GLIMPSE_MILLIS);
+                glimpses--;
+            });
+        }
+    }
+
+    private IndexedRows open(RowSet set, StripeSet stripes, KeyHash hash, long millis) {
+        try {
+            IndexedRows rows = scheduler.await(sets.acquire(set, stripes, hash));
+            sets.keep(rows, millis);
             return rows;
         } catch (RuntimeException e) {
-            sets.release(set, StripeSet.ALL);
+            sets.release(set, stripes);
             throw e;
         }
     }
 
     /** The reply to a {@link Find}. Any thread. */
-    public static Rows find(IndexedRows rows, long seed, Keys keys) {
+    public static Rows find(IndexedRows rows, long seed, Keys keys, int replyBytes) {
         Schema unread = new Schema(List.of(""), 0);
-        return new TableView(0, unread, new KeyHash(seed), List.of(), rows).lookupFirst(keys, REPLY_BYTES);
+        return new TableView(0, unread, new KeyHash(seed), List.of(), rows).lookupFirst(keys, replyBytes);
     }
 
     private static Duplicates duplicates(IndexedRows rows, int first) {
         List<byte[]> partitions = new ArrayList<>();
         int bits = DuplicateList.sliceBits(rows.set());
-        for (int bytes = 0;
-                first + partitions.size() < 1 << bits && bytes < REPLY_BYTES;
-                bytes += partitions.getLast().length) {
-            partitions.add(rows.duplicates(new Slice(bits, first + partitions.size())));
+        for (int index = first, bytes = 0; index < 1 << bits && bytes < REPLY_BYTES; index++) {
+            Slice slice = new Slice(bits, index);
+            if (!rows.stripes().holds(slice.firstHash())) {
+                break;
+            }
+            partitions.add(rows.duplicates(slice));
+            bytes += partitions.getLast().length;
         }
         return new Duplicates(partitions);
     }

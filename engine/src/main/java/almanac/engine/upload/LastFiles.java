@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.build.NextShards;
 import almanac.engine.build.PreviousFile;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
@@ -150,6 +151,7 @@ public final class LastFiles {
                 || !known.digest().equals(digest)
                 || known.reading() != readingOf(fingerprint(upload.options().dialectOfFile(encoding)), upload)
                 || !(upload.plan() instanceof UploadPlan.Replace)
+                || new NextShards(node, upload).areAskedToChange()
                 || !upload.columns().renames(table).isEmpty()
                 || !upload.columns().schemaFor(table, table.schema().columns()).equals(table.schema())
                 || (known.rows() == 0 && !upload.options().allowEmpty())

@@ -7,6 +7,8 @@ import almanac.engine.build.Compactor;
 import almanac.engine.build.DifferenceBuilder;
 import almanac.engine.build.FileBuilder;
 import almanac.engine.build.MergeBuilder;
+import almanac.engine.build.NextHolders;
+import almanac.engine.build.NextShards;
 import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Workshop;
@@ -205,6 +207,9 @@ final class NextFile {
         }
         checkRoom(rows.bytes());
         RowSet saved = FileBuilder.saved(rows, objects.writer());
+        if (upload.plan().stages()) {
+            saved = saved.inShards(new NextShards(node, upload).of(saved.copyBytes()));
+        }
         index(saved, seed, true);
         return builder.indexed(saved, endsWithLineBreak, objects.writer());
     }
@@ -212,6 +217,7 @@ final class NextFile {
     /** The file of a dry run, or one that is saved as edits, goes to no copy. This node opens it itself when it needs it. */
     private void index(RowSet set, long seed, boolean areFilesNew) {
         if (upload.plan().stages()) {
+            new NextHolders(node, upload.table()).prepare(set.shards(), set.copyBytes());
             arrivals.staging.index(set, seed, areFilesNew);
         }
     }

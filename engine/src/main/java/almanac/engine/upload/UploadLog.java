@@ -7,6 +7,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.Likeness;
+import almanac.engine.build.NextShards;
 import almanac.engine.build.PreviousFile;
 import almanac.engine.build.Staging;
 import almanac.engine.build.UploadWrites;
@@ -246,7 +247,7 @@ public final class UploadLog {
     private Arrivals newArrivals(Versioned<Upload> record) {
         Upload upload = record.get();
         PreviousFile previous = new PreviousFile(node.damage(), workshop.previousFiles(), upload);
-        Staging staging = new Staging(node, upload.table(), record.unchanged());
+        Staging staging = new Staging(node, upload.table(), record.unchanged(), new NextShards(node, upload));
         return new Arrivals(
                 staging,
                 new Likeness(node, workshop, upload, previous),

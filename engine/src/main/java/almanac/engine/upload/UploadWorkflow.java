@@ -4,6 +4,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.DuplicateLines;
 import almanac.engine.build.HeadStart;
+import almanac.engine.build.NextShards;
 import almanac.engine.build.PreviousFile;
 import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
@@ -233,6 +234,7 @@ final class UploadWorkflow {
         Replacement file = catchUp.fileAt(table, work);
         if (upload.plan().commits()
                 && file.changes() == null
+                && !new NextShards(node, upload).areAskedToChange()
                 && Sameness.holds(node, upload.table(), table, file)
                 && node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) == null) {
             file = file.unchanged();

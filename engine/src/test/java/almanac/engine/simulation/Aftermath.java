@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Placement;
 import almanac.engine.clean.Sweep;
+import almanac.engine.copy.Copies;
+import almanac.engine.copy.Copy;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
 import almanac.engine.lookup.Answer;
@@ -13,6 +15,8 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Keys;
+import almanac.format.rows.StripeSet;
+import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -100,15 +104,30 @@ final class Aftermath {
         for (Auditor.Saved saved : auditor.current()) {
             for (Machine machine : cluster.with(Role.SERVE)) {
                 Answer answer = machine.engine.lookups().tryHere(saved.ledger().name, Keys.of(List.of()), 0);
-                boolean right = holds(machine, saved)
-                        ? answer != null && answer.version() == saved.table().version() && !answer.stale()
-                        : answer == null;
+                boolean right = holdsSomeShards(machine, saved)
+                        ? hasItsShards(machine, saved)
+                        : holds(machine, saved)
+                                ? answer != null
+                                        && answer.version() == saved.table().version()
+                                        && !answer.stale()
+                                : answer == null;
                 if (!right || !machine.engine.isReady()) {
                     lagging.add(saved.ledger().name + " on " + machine.id);
                 }
             }
         }
         return lagging;
+    }
+
+    /** Such a copy answers only with the help of others. */
+    private boolean hasItsShards(Machine machine, Auditor.Saved saved) {
+        Copies copies = machine.engine.copies();
+        Copy copy = copies.get(saved.ledger().name);
+        TableView view = copy == null ? null : copy.view();
+        return view != null
+                && view.version() == saved.table().version()
+                && view.stripes().equals(stripesOf(machine, saved))
+                && !copies.isStale(copy);
     }
 
     /** An export rightly keeps its one pin for as long as its reader takes, which may be a second for each of many pieces. */
@@ -167,18 +186,39 @@ final class Aftermath {
                     .forEach(index -> files.removeIf(name -> name.startsWith(index)));
             auditor.current().stream()
                     .filter(saved -> holds(machine, saved))
-                    .flatMap(saved -> saved.files().stream())
-                    .forEach(file -> {
+                    .forEach(saved -> saved.files().forEach(file -> {
                         if (file.address() instanceof Address.Stored stored) {
-                            files.remove(ObjectNames.of(stored));
+                            String name = ObjectNames.of(stored);
+                            files.remove(
+                                    file.isRowFile() && holdsSomeShards(machine, saved)
+                                            ? "excerpt/" + name + "/"
+                                                    + HexFormat.of()
+                                                            .toHexDigits(stripesOf(machine, saved)
+                                                                    .id())
+                                            : name);
                         }
-                    });
+                    }));
             files.forEach(name -> left.add(name + " on " + machine.id));
         }
         cluster.with(Role.BUILD).stream()
                 .filter(machine -> machine.parser.openSources() > 0)
                 .forEach(machine -> left.add("open files on " + machine.id));
         return left;
+    }
+
+    private boolean holdsSomeShards(Machine machine, Auditor.Saved saved) {
+        return holds(machine, saved)
+                && saved.table().base().file().hasRowFiles()
+                && !stripesOf(machine, saved).isAll();
+    }
+
+    private StripeSet stripesOf(Machine machine, Auditor.Saved saved) {
+        int shards = saved.table().base().file().shards();
+        return StripeSet.ofShards(
+                pointers.get(Placement.FAMILY, saved.ledger().name.toString())
+                        .sharding(shards)
+                        .shardsOf(machine.id),
+                shards);
     }
 
     private boolean holds(Machine machine, Auditor.Saved saved) {

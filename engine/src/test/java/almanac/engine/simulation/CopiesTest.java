@@ -23,6 +23,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Keys;
 import almanac.format.keyed.FileRef;
+import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -231,8 +232,8 @@ class CopiesTest {
     void callToStageAFileThatIsGoneIsNoInternalError() {
         Scene.large(scene -> {
             FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1, 0);
-            StagedFiles.Stage late =
-                    new StagedFiles.Stage(TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, null);
+            StagedFiles.Stage late = new StagedFiles.Stage(
+                    TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, StripeSet.ALL, null);
             assertRefused(
                     ErrorCode.UNAVAILABLE,
                     () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));

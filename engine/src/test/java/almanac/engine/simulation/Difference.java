@@ -15,6 +15,14 @@ record Difference(
         BiConsumer<Cluster, Dice> atStart,
         BiConsumer<Cluster, Dice> beforeStep) {
 
+    /** Each node lacks some. */
+    static final Difference SHARDS = inSettings("8 shards", (setup, dice) -> {
+        setup.shards = 8;
+        setup.copies = Math.min(setup.copies, 2);
+        setup.keyedBytes = 12;
+        setup.rowFileBytes = dice.oneOf(300, 1000);
+    });
+
     static final List<Difference> ALL = List.of(
             inSettings("another hash", (setup, dice) -> setup.hashSeed = dice.any()),
             inSettings("files outside packs, and compaction in the background", (setup, dice) -> {
@@ -33,6 +41,7 @@ record Difference(
                     (setup, dice) -> setup.differencePercent = dice.oneOf(0, 60, 150, 5000)),
             inSettings("small chunks", (setup, dice) -> setup.rowsPerChunk = dice.oneOf(3, 12)),
             inSettings("fewer copies", (setup, dice) -> setup.copies = dice.oneOf(1, 2)),
+            SHARDS,
             inSettings("a small cache", (setup, _) -> setup.cacheBytes = 2000),
             fromTheStart("scarce memory", (cluster, _) -> {
                 cluster.machines.forEach(machine -> machine.budgetBytes = 4 << 20);
@@ -84,6 +93,7 @@ record Difference(
         int differencePercent = USUAL.differencePercent();
         int rowsPerChunk = 1000;
         int copies = Placement.DEFAULT.copies();
+        Integer shards;
         long cacheBytes = 1 << 20;
         Terms.OnClash onClash = Terms.OnClash.EDIT;
 
@@ -108,6 +118,7 @@ record Difference(
                     sizes,
                     Map.of(),
                     copies,
+                    shards,
                     onClash);
         }
     }

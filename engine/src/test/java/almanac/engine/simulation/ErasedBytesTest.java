@@ -683,6 +683,7 @@ class ErasedBytesTest {
                     was.sizes(),
                     was.tenantLimits(),
                     was.defaultCopies(),
+                    was.defaultShards(),
                     was.defaultOnClash());
             restartAll(scene);
             scene.abandon();

@@ -218,6 +218,7 @@ class FormerTablesTest {
                 was.sizes(),
                 was.tenantLimits(),
                 was.defaultCopies(),
+                was.defaultShards(),
                 was.defaultOnClash());
     }
 }

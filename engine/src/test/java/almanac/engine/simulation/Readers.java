@@ -194,11 +194,13 @@ final class Readers {
         return read("inspect", ledger, 0, engine -> engine.tables().inspect(ledger.name), inspection -> {
             for (Tables.CopyCheck copy : inspection.copies()) {
                 if (copy.matches() != null) {
+                    long rows = ledger.at(copy.version()).rows().size();
                     assertThat(copy)
                             .isEqualTo(new Tables.CopyCheck(
                                     copy.node(),
                                     copy.version(),
-                                    ledger.at(copy.version()).rows().size(),
+                                    copy.whole() ? rows : Math.min(rows, copy.rows()),
+                                    copy.whole(),
                                     true));
                 }
             }

@@ -117,6 +117,7 @@ final class Scene {
                 sizes,
                 Map.of(),
                 Placement.DEFAULT.copies(),
+                null,
                 Terms.OnClash.EDIT);
         World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerChunk)));
     }

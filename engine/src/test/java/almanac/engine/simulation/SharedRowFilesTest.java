@@ -8,6 +8,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.copy.StagedFiles;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,8 @@ class SharedRowFilesTest {
                     TABLE,
                     node.catalog().read(Pointer.FAMILY, TABLE.toString()).unchanged(),
                     node.table(TABLE).snapshot().seed(),
-                    new RowSet(files.subList(1, files.size())));
+                    new RowSet(files.subList(1, files.size())),
+                    StripeSet.ALL);
             return node.await(node.calls().send(copy.id, index, 1000).exceptionally(_ -> false));
         });
     }

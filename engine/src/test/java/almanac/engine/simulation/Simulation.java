@@ -73,6 +73,7 @@ final class Simulation {
                 Math.min(inlineBytes / 3 + 10, 1000),
                 dice.oneOf(4000, 100_000),
                 isNightly ? dice.oneOf(60, 150) : dice.oneOf(20, 300, 5000));
+        Integer shards = dice.chance(0.5) ? null : dice.oneOf(2, 8);
         return new Settings(
                 dice.any(),
                 dice.oneOf(2000, 5000, 10_000),
@@ -83,7 +84,8 @@ final class Simulation {
                 dice.oneOf(2000, 1 << 20),
                 sizes,
                 Map.of(),
-                Placement.DEFAULT.copies(),
+                shards == null ? Placement.DEFAULT.copies() : dice.oneOf(2, 2, 3),
+                shards,
                 Terms.OnClash.EDIT);
     }
 

@@ -219,6 +219,9 @@ final class TwinReads {
         if (!now.file().differences().isEmpty()) {
             twin.client.tally.merge("differences", 1, Integer::sum);
         }
+        if (now.file().shards() > 1) {
+            twin.client.tally.merge("shards", 1, Integer::sum);
+        }
         if (now.foldedAt() > 0) {
             twin.client.tally.merge("folds", 1, Integer::sum);
         }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -35,6 +36,19 @@ class TwinsTest {
                     .containsKeys("replace ok", "merge ok", "as_edits ok", "commit ok", "undo ok", "restore ok")
                     .containsKeys("purge ok", "replace conflict", "edit row_changed", "differences", "folds")
                     .containsKeys("merges in commit", "merges in late-undo", "repeats");
+        }
+    }
+
+    @Test
+    void noReplyShowsWhetherATableHasOneShardOrEight() {
+        Seeds.fixed(100, 103).andFresh(2).play(seed -> {
+            Dice dice = new Dice(~seed);
+            Stream<Difference> others =
+                    Difference.ALL.stream().filter(other -> !other.equals(Difference.SHARDS) && dice.chance(0.3));
+            compare(seed, Stream.concat(others, Stream.of(Difference.SHARDS)).toList());
+        });
+        if (!Seeds.areChosen()) {
+            assertThat(tally).as("what the twins met").containsKeys("shards", "replace ok", "merge ok");
         }
     }
 

@@ -40,7 +40,7 @@ public final class OpenRows {
 
     private final int coarseShift;
 
-    /** Each of the set's files has its source. Throws {@link CorruptFileException} if one has another file. */
+    /** Each of the set's files has its source, or else none has, and no row can be read. Throws {@link CorruptFileException} if one has another file. */
     public OpenRows(RowSet set, KeyHash hash, List<? extends Source> sources) {
         this.set = set;
         this.hash = hash;
@@ -79,7 +79,15 @@ public final class OpenRows {
         framesOf(file).forEach(frame -> frame.forEach(each));
     }
 
-    /** The same, frame by frame. */
+    /** The same for some stripes. */
+    public void forEachBatch(int file, StripeSet stripes, Consumer<Records> each) {
+        for (StripeSet.Range range : stripes.ranges()) {
+            Arrays.stream(frames, firstFrames[file], firstFrames[file + 1])
+                    .forEach(in -> FrameScan.ofStripes(in, range, each));
+        }
+    }
+
+    /** All of a file's records, frame by frame. */
     public List<StoredRows.Batches> framesOf(int file) {
         return Arrays.stream(frames, firstFrames[file], firstFrames[file + 1])
                 .<StoredRows.Batches>map(

@@ -5,7 +5,6 @@ import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.codec.Stripes;
-import almanac.format.keyed.Slice;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,9 +43,9 @@ public final class StripeSet {
         return new StripeSet(stripes);
     }
 
-    /** The stripes in which a slice's keys are. */
-    public static StripeSet of(Slice slice) {
-        return between(Stripes.of(slice.firstHash()), Stripes.of(slice.lastHash()) + 1);
+    /** The one that has the key with that hash. */
+    public static StripeSet ofKey(long hash) {
+        return ofShard(Stripes.of(hash), Stripes.COUNT);
     }
 
     /** The stripes in which these stored keys are. */
@@ -55,12 +54,6 @@ public final class StripeSet {
         for (int index = 0; index < keys.count(); index++) {
             stripes.set(Stripes.of(hash.of(keys.bytes(), keys.start(index), keys.length(index))));
         }
-        return new StripeSet(stripes);
-    }
-
-    public static StripeSet between(int first, int end) {
-        BitSet stripes = new BitSet();
-        stripes.set(first, end);
         return new StripeSet(stripes);
     }
 
@@ -114,6 +107,15 @@ public final class StripeSet {
                 .filter(shard -> stripes.nextClearBit(shard * size) >= (shard + 1) * size)
                 .boxed()
                 .toList();
+    }
+
+    /** With all the stripes of each shard, of so many, of which it has any. */
+    public StripeSet widened(int count) {
+        return ofShards(
+                stripes.stream()
+                        .mapToObj(stripe -> stripe * count / Stripes.COUNT)
+                        .toList(),
+                count);
     }
 
     /** In order. No two touch. */

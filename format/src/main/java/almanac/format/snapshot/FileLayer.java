@@ -42,6 +42,11 @@ public record FileLayer(
         return new FileLayer(files, RowSet.EMPTY, List.of(), files.rows(), endsWithLineBreak);
     }
 
+    /** Of row files alone, as if no key were in several rows. */
+    public static FileLayer of(RowSet set) {
+        return new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), false);
+    }
+
     /** Only row files are split. Every holder has all of the keyed files and the differences. */
     public int shards() {
         return rowSet.shards();

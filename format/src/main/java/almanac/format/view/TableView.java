@@ -139,6 +139,11 @@ public final class TableView {
                 : lookup(kind.stored(keys), maxBytes);
     }
 
+    /** Those in which it can answer for any key. */
+    public StripeSet stripes() {
+        return rows == null ? StripeSet.ALL : rows.stripes();
+    }
+
     /** Whether it has every shard of its file. */
     public boolean isWhole() {
         return rows == null || rows.stripes().isAll();

@@ -12,6 +12,8 @@ public final class KnownSettings {
     /** {@code byDefault} and {@code meaning} are Markdown, for the reference of settings. */
     public record Setting(String name, Values values, String byDefault, String meaning) {}
 
+    public static final List<String> SHARD_COUNTS = List.of("auto", "1", "2", "4", "8", "16", "32", "64", "128", "256");
+
     private static final Values UP_TO_TEN_YEARS = number(1, 10L * 366 * 24 * 60 * 60);
     private static final Values SWITCH = new Values("true or false", List.of("true", "false")::contains);
 
@@ -33,6 +35,16 @@ public final class KnownSettings {
             new Setting("idempotency_seconds", UP_TO_TEN_YEARS, "86400", "How long a write's outcome is kept."),
             new Setting("upload_idle_seconds", UP_TO_TEN_YEARS, "86400", "When an idle upload in parts is aborted."),
             new Setting("default_copies", number(1, 1000), "3", "How many copies a new table gets."),
+            new Setting(
+                    "default_shards",
+                    new Values("auto, or a power of two from 1 to 256", SHARD_COUNTS::contains),
+                    "auto",
+                    "The setting `shards` of a new table."),
+            new Setting(
+                    "tenant_max_copies",
+                    number(2, 1000),
+                    "5",
+                    "The most copies that a tenant's token may give a table."),
             new Setting(
                     "on_clash",
                     new Values("edit, file or refuse", List.of("edit", "file", "refuse")::contains),

@@ -77,7 +77,7 @@ public final class HttpApi {
         return Stream.of(
                         new LookupRoutes(engine).routes(),
                         new EditRoutes(roster, engine).routes(),
-                        withWholeMap(new TableRoutes(engine).routes()),
+                        withWholeMap(new TableRoutes(roster, engine).routes()),
                         new UploadRoutes(roster, engine).routes(),
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),

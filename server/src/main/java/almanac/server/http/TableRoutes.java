@@ -19,6 +19,7 @@ import almanac.format.rule.Terms;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
+import almanac.server.config.Roster;
 import io.vertx.core.http.HttpMethod;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -35,8 +36,10 @@ final class TableRoutes {
     private record Described(Tables.Description description, Activity activity) {}
 
     private final Engine engine;
+    private final Roster roster;
 
-    TableRoutes(Engine engine) {
+    TableRoutes(Roster roster, Engine engine) {
+        this.roster = roster;
         this.engine = engine;
     }
 
@@ -106,6 +109,7 @@ final class TableRoutes {
                     "last_upload_age_seconds",
                     uploaded == 0 ? null : Math.max(0, System.currentTimeMillis() - uploaded) / 1000);
             putActivity(described.activity(), reply);
+            reply.put("shards", found.table().base().file().shards());
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
             reply.put("settings_tag", found.settings().tag());
@@ -117,9 +121,9 @@ final class TableRoutes {
         TableName table = exchange.table();
         List<String> tags = Objects.requireNonNullElse(Conditions.ifMatch(exchange.request.headers()), List.of());
         return exchange.withFields(
-                List.of("copies", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
-                    Long wanted = body.number("copies");
-                    Integer copies = wanted == null ? null : Math.clamp(wanted, 0, Integer.MAX_VALUE);
+                List.of("copies", "shards", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
+                    CopySettings held = CopySettings.of(
+                            body, exchange.grant(), roster.atStart().setting("tenant_max_copies", 5));
                     Boolean overwriteEdits = body.flag("overwrite_edits");
                     EditPolicy policy = new EditPolicy(
                             body.choice("on_clash", Terms.OnClash.class),
@@ -130,10 +134,11 @@ final class TableRoutes {
                                     .configure(
                                             table,
                                             exchange.caller(),
-                                            copies,
+                                            held.copies(),
+                                            held.shards(),
                                             overwriteEdits,
                                             policy,
-                                            tags.toArray(String[]::new)),
+                                            tags),
                             placement -> Reply.json(settings(placement)));
                 });
     }
@@ -214,6 +219,7 @@ final class TableRoutes {
         EditPolicy policy = placement.policy().or(engine.node().settings().policy());
         Map<String, Object> settings =
                 fields("copies", placement.copies(), "overwrite_edits", placement.overwriteEdits());
+        settings.put("shards", CopySettings.shardsOf(placement));
         settings.put("on_clash", policy.effectiveOnClash().name().toLowerCase(Locale.ROOT));
         settings.put(
                 "settle_hours",

@@ -265,6 +265,9 @@ public final class RunningNode implements AutoCloseable {
                 Settings.Sizes.DEFAULT,
                 tenantLimits(cluster),
                 (int) cluster.setting("default_copies", Placement.DEFAULT.copies()),
+                cluster.settings().getOrDefault("default_shards", "auto").equals("auto")
+                        ? null
+                        : (int) cluster.setting("default_shards", 1),
                 Terms.OnClash.valueOf(
                         cluster.settings().getOrDefault("on_clash", "edit").toUpperCase(Locale.ROOT)));
     }

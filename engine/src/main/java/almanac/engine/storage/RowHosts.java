@@ -1,0 +1,135 @@
+package almanac.engine.storage;
+
+import almanac.engine.catalog.Holders;
+import almanac.engine.catalog.Sharding;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Members;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Hedged;
+import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a {@link RowSetHost} for some of a table's rows: a holder of their shard, or else a builder. Tasks only. */
+public final class RowHosts {
+    /** An edit that waits this long for one holder asks the next too. */
+    private static final long HEDGE_MILLIS = 25;
+
+    private static final long PROMPT_MILLIS = 1000;
+    private static final long BULK_MILLIS = 30_000;
+
+    /** A builder may first have to fetch the files and index them. */
+    private static final long OPENING_MILLIS = 3_600_000;
+
+    private final String self;
+    private final Scheduler scheduler;
+    private final Calls calls;
+    private final Members members;
+    private final Holders holders;
+
+    /** The tables of whose rows no holder gave some when last asked, and no builder has given any since. */
+    private final Set<TableName> unopened = new HashSet<>();
+
+    private int turn;
+
+    public RowHosts(String self, Scheduler scheduler, Calls calls, Members members, Holders holders) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.calls = calls;
+        this.members = members;
+        this.holders = holders;
+    }
+
+    /** For each shard of a file, the first that has the same holders. One call serves all of those. */
+    int[] teamsOf(FileRows.Source source) {
+        Map<Set<String>, Integer> firsts = new HashMap<>();
+        Sharding sharding = holders.sharding(source.table(), source.file().shards());
+        int[] teams = new int[sharding.count()];
+        Arrays.setAll(teams, shard -> firsts.computeIfAbsent(Set.copyOf(sharding.holdersOf(shard)), _ -> shard));
+        return teams;
+    }
+
+    /** Whether a read of the table's present file may have to wait for a builder. */
+    boolean mayBeUnopened(TableName table) {
+        return unopened.contains(table) || holders.lacksAShard(table);
+    }
+
+    boolean mayBeUnopened(FileRows.Source source, int shard) {
+        return unopened.contains(source.table())
+                || holdersOf(source, shard).stream().noneMatch(members::isLive);
+    }
+
+    void noteOpen(TableName table) {
+        unopened.remove(table);
+    }
+
+    /** @param needed stripes of that shard, and of others in its team */
+    <R> R ask(
+            FileRows.Source source,
+            int shard,
+            StripeSet needed,
+            Function<RowSetHost.Subject, Call<R>> call,
+            Lane lane) {
+        RowSet set = source.file().rowSet();
+        Function<RowSetHost.@Nullable Opening, Call<R>> callWith =
+                opening -> call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), needed, opening));
+        R reply = fromHolder(source, shard, callWith.apply(null), lane);
+        if (reply != null) {
+            return reply;
+        }
+        if (!source.mayOpen()) {
+            throw ErrorCode.UNAVAILABLE.because("No copy of " + source.table() + " answers. Try again.");
+        }
+        String builder = members.with(Role.BUILD).contains(self)
+                ? self
+                : members.ranked(Role.BUILD, source.table().toString()).getFirst();
+        int[] teams = teamsOf(source);
+        List<Integer> team = IntStream.range(0, teams.length)
+                .filter(other -> teams[other] == teams[shard])
+                .boxed()
+                .toList();
+        // The shards may have moved since they were put together.
+        StripeSet unheld = StripeSet.ofShards(team, teams.length).union(needed.widened(teams.length));
+        Call<R> opening = callWith.apply(new RowSetHost.Opening(set, unheld, lane == Lane.PROMPT));
+        if (lane != Lane.PROMPT) {
+            return members.call(builder, opening, OPENING_MILLIS);
+        }
+        unopened.add(source.table());
+        reply = members.call(builder, opening, 3 * PROMPT_MILLIS);
+        unopened.remove(source.table());
+        return reply;
+    }
+
+    /** Starts with another of the live holders each time. Null if none answers. */
+    private <R> @Nullable R fromHolder(FileRows.Source source, int shard, Call<R> call, Lane lane) {
+        List<String> hosts = new ArrayList<>(holdersOf(source, shard));
+        hosts.removeIf(host -> !members.isLive(host));
+        Collections.rotate(hosts, turn++);
+        boolean isPrompt = lane == Lane.PROMPT;
+        return scheduler.await(Hedged.first(
+                        scheduler,
+                        hosts,
+                        isPrompt ? HEDGE_MILLIS : PROMPT_MILLIS,
+                        host -> calls.send(host, call, isPrompt ? PROMPT_MILLIS : BULK_MILLIS))
+                .exceptionally(_ -> null));
+    }
+
+    private List<String> holdersOf(FileRows.Source source, int shard) {
+        return holders.sharding(source.table(), source.file().shards()).holdersOf(shard);
+    }
+}
