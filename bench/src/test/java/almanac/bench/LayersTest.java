@@ -22,6 +22,7 @@ class LayersTest {
             readers options csv parquet parse
             server disk config net store compress copy identity s3 pointer http resp node backup
             client
+            sync
             cli cluster terminal upload table operate demo
             bench
             checker record workload verify nemesis

@@ -21,6 +21,7 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.StandardOutput;
 import almanac.cli.terminal.Text;
+import almanac.cli.upload.SyncCommand;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
 import almanac.client.OutcomeUnknownException;
@@ -56,6 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LocalCommands.Down.class,
             JoinCommand.class,
             UploadCommand.class,
+            SyncCommand.class,
             GetCommand.class,
             EditCommands.Put.class,
             EditCommands.Patch.class,

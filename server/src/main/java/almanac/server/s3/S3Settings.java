@@ -2,6 +2,7 @@ package almanac.server.s3;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -19,7 +20,7 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** All that says which bucket to use, and as whom. The SDK is left nothing to discover. */
-record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentials credentials) {
+public record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentials credentials) {
     static S3Settings of(Map<String, String> settings, Map<String, String> environment) {
         String endpoint = required(settings, "s3_endpoint", "the settings in cluster.json");
         if (!endpoint.matches("https?://[^/@\\s]+/?")) {
@@ -48,8 +49,24 @@ record S3Settings(URI endpoint, Region region, String bucket, String prefix, Aws
                         : AwsSessionCredentials.create(id, secret, session));
     }
 
+    /** For a command that names its own buckets. What the settings lack comes from the usual variables, or else is Amazon's. */
+    public static S3Settings ofAnyBucket(Map<String, String> settings, Map<String, String> environment) {
+        String region = settings.getOrDefault(
+                "s3_region",
+                environment.getOrDefault("AWS_REGION", environment.getOrDefault("AWS_DEFAULT_REGION", "us-east-1")));
+        Map<String, String> all = new HashMap<>(settings);
+        all.put("s3_region", region);
+        all.putIfAbsent("s3_bucket", "unnamed");
+        all.putIfAbsent(
+                "s3_endpoint",
+                environment.getOrDefault(
+                        "AWS_ENDPOINT_URL_S3",
+                        environment.getOrDefault("AWS_ENDPOINT_URL", "https://s3." + region + ".amazonaws.com")));
+        return of(all, environment);
+    }
+
     /** Standard retries make three attempts, with backoff, at throttling, 5xx answers and broken connections. */
-    S3Client client(int connections, Duration silence) {
+    public S3Client client(int connections, Duration silence) {
         return S3Client.builder()
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
@@ -78,7 +95,7 @@ record S3Settings(URI endpoint, Region region, String bucket, String prefix, Aws
     private static String required(Map<String, String> values, String name, String where) {
         String value = values.getOrDefault(name, "");
         if (value.isBlank()) {
-            throw new IllegalArgumentException("to keep objects in S3, add " + name + " to " + where);
+            throw new IllegalArgumentException("to use S3, add " + name + " to " + where);
         }
         return value;
     }

@@ -1,0 +1,288 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.Installation;
+import almanac.cli.S3Server;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.sync.Labels;
+import almanac.sync.Pass;
+import almanac.sync.Pass.Result;
+import almanac.sync.Sources;
+import almanac.sync.Spool;
+import almanac.sync.Sync;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** {@code almanac sync}. Most passes are made by a new instance, as after a kill. */
+class SyncTest extends ApiContract {
+    private static final String A = "sku,price\na,1\nb,1\n";
+    private static final String B = "sku,price\na,2\nb,2\n";
+    private static final String C = "sku,price\na,3\nb,3\n";
+
+    @TempDir
+    Path spool;
+
+    private final List<String> answered = new CopyOnWriteArrayList<>();
+    private final List<Pass> passes = new CopyOnWriteArrayList<>();
+
+    /** Each runs once, when a file has been fetched and is about to be sent. */
+    private final Queue<Runnable> meanwhile = new ArrayDeque<>();
+
+    private Spool files;
+    private HttpServer web;
+    private Almanac almanac;
+    private S3Client bucket;
+    private volatile byte[] served;
+    private volatile Map<String, String> validators = Map.of();
+    private volatile boolean cuts;
+    private volatile Runnable afterReply = () -> {};
+
+    @BeforeEach
+    void serve() throws IOException {
+        web = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        web.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        web.createContext("/", this::answer);
+        web.start();
+        files = new Spool(spool);
+        almanac = Almanac.connect(http.node().toString(), http.token());
+    }
+
+    @AfterEach
+    void stop() {
+        web.stop(0);
+        almanac.close();
+        assertThat(spool).isEmptyDirectory();
+    }
+
+    @Test
+    void eachChangeIsOneUploadAndAnUnchangedSourceOneConditionalRequest() {
+        long version = 0;
+        for (String file : List.of(A, B, A)) {
+            publish(file);
+            assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+            answered.clear();
+            assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+            assertThat(answered).containsExactly("304 Basic dXNlcjpodW50ZXIy");
+            assertThat(http.get(table).version()).isEqualTo(++version);
+            assertHolds(file);
+        }
+        assertThat(http.get(table).text())
+                .doesNotContain("hunter2", "127.0.0.1:" + web.getAddress().getPort());
+    }
+
+    @Test
+    void fileThatAPersonHasTakenBackStaysAwayUntilTheSourceChanges() {
+        publish(A);
+        pass(url());
+        publish(B);
+        pass(url());
+        String upload = http.get(table).ok().at("/undoable/upload").asString();
+        http.post(table + "/uploads/" + upload + "/undo", "").ok();
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+        assertHolds(A);
+        publish(C);
+        pass(url());
+        assertHolds(C);
+    }
+
+    @Test
+    void slowInstanceNeverPutsAnOlderFileOverANewer() {
+        publish(A);
+        meanwhile.add(() -> {
+            publish(B);
+            assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        });
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+        assertHolds(B);
+        assertThat(http.get(table).version()).isEqualTo(1);
+    }
+
+    @Test
+    void sourceThatIsCutOrChangesWhileItIsReadCommitsNothing() {
+        publish(A);
+        cuts = true;
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        cuts = false;
+        afterReply = () -> publish(B);
+        assertThat(pass(url())).isEqualTo(Result.WAITING);
+        http.get(table).fails(404, "table_not_found");
+    }
+
+    @Test
+    void changeWithinTheSecondOfTheLastIsNotMissed() {
+        served = A.getBytes(UTF_8);
+        validators = Map.of(
+                "Last-Modified",
+                DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                        ZonedDateTime.now(ZoneOffset.UTC).plusSeconds(1)));
+        afterReply = () -> served = B.getBytes(UTF_8);
+        assertThat(pass(url())).isEqualTo(Result.WAITING);
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        assertHolds(B);
+    }
+
+    @Test
+    void serverWithoutValidatorsMakesNoVersionForTheSameBytes() {
+        served = A.getBytes(UTF_8);
+        assertThat(List.of(pass(url()), pass(url()))).containsExactly(Result.UPLOADED, Result.UNCHANGED);
+        served = B.getBytes(UTF_8);
+        pass(url());
+        assertHolds(B);
+    }
+
+    @Test
+    void refusedFileIsReportedButNotSentAgain() {
+        publish(A + "a,9\n");
+        Sync sync = sync(url(), "");
+        assertThat(sync.once()).isFalse();
+        answered.clear();
+        assertThat(sync.once()).isFalse();
+        assertThat(answered).singleElement().asString().startsWith("304");
+        assertThat(passes).extracting(Pass::message).hasSize(2).allMatch(message -> message.contains("duplicates"));
+        publish(B);
+        assertThat(sync.once()).isTrue();
+    }
+
+    @Test
+    void prefixIsReadOnlyWhenItsExportIsWholeAndStaysSo(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = S3Server.start(folder)) {
+            bucket = s3.client();
+            String prefix = "s3://exports/prices/";
+            s3.put("prices/part-0.csv", "sku,price\na,1\n");
+            s3.put("prices/part-1.csv", "sku,price\nb,1\n");
+            s3.put("prices/.part-1.csv.crc", "junk");
+            assertThat(pass(prefix)).isEqualTo(Result.WAITING);
+            s3.put("prices/_SUCCESS", "1");
+            assertThat(List.of(pass(prefix), pass(prefix))).containsExactly(Result.UPLOADED, Result.UNCHANGED);
+            assertHolds(A);
+
+            s3.delete("prices/part-1.csv");
+            assertThat(pass(prefix))
+                    .as("with what is left beside the old marker")
+                    .isEqualTo(Result.WAITING);
+            s3.put("prices/part-0.csv", "sku,price\na,2\n");
+            s3.put("prices/part-1.csv", "sku,price\nb,2\n");
+            s3.put("prices/_SUCCESS", "2");
+            meanwhile.add(() -> s3.put("prices/part-0.csv", "sku,price\na,3\n"));
+            assertThat(pass(prefix)).isEqualTo(Result.WAITING);
+            meanwhile.add(() -> s3.put("prices/part-1.csv", "sku,price\nb,3\n"));
+            s3.put("prices/_SUCCESS", "3");
+            assertThat(pass(prefix)).isEqualTo(Result.WAITING);
+            assertHolds(A);
+            assertThat(column(http.get(table + "/uploads").ok().required("uploads"), "state"))
+                    .doesNotContain("open");
+
+            s3.delete("prices/_SUCCESS");
+            assertThat(sync(prefix, ",'quiet_seconds':3600").once()).isFalse();
+            Installation.await(
+                    "it has been still",
+                    () -> sync(prefix, ",'quiet_seconds':1").once());
+            assertHolds(C);
+        }
+    }
+
+    @Test
+    void commandSyncsObjectsAndUrlsAndFailsIfAnyIsNotCurrent(@TempDir Path folder, @TempDir Path home)
+            throws Exception {
+        try (S3Server s3 = S3Server.start(folder)) {
+            s3.put("one.jsonl", "{\"price\":\"1\",\"sku\":\"a\"}\n");
+            served = gzip(B.getBytes(UTF_8), 1);
+            Files.writeString(
+                    home.resolve("sources.json"),
+                    ("{'sources':[{'table':'%1$s/prices','from':'%2$s'},{'table':'%1$s/late','from':'s3://exports/late.csv'},"
+                                    + "{'table':'%1$s/one','from':'s3://exports/one.jsonl','options':{'key':'sku'}}]}")
+                            .formatted(tenantName, url())
+                            .replace('\'', '"'));
+            Map<String, String> variables = new HashMap<>(s3.environment());
+            variables.putAll(Map.of("ALMANAC_URL", http.node().toString(), "ALMANAC_TOKEN", http.token()));
+            Installation installed = Installation.in(home);
+
+            Process first =
+                    installed.start(variables, "sync sources.json --once").process();
+            assertThat(first.waitFor()).isEqualTo(1);
+            assertHolds(B);
+            http.get(tenant + "/tables/one/rows/a").ok();
+            s3.put("late.csv", A);
+            assertThat(installed.ok(variables, "sync sources.json --once").out())
+                    .contains("/late uploaded", "/one unchanged", "/prices unchanged");
+        }
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        byte[] body = served;
+        Map<String, String> told = validators;
+        Runnable then = afterReply;
+        afterReply = () -> {};
+        then.run();
+        told.forEach(exchange.getResponseHeaders()::add);
+        boolean isHeld = told.containsKey("ETag")
+                && told.get("ETag").equals(exchange.getRequestHeaders().getFirst("If-None-Match"));
+        answered.add((isHeld ? "304 " : "200 ") + exchange.getRequestHeaders().getFirst("Authorization"));
+        try (exchange) {
+            exchange.sendResponseHeaders(isHeld ? 304 : 200, isHeld ? -1 : body.length);
+            if (!isHeld) {
+                exchange.getResponseBody().write(body, 0, cuts ? body.length - "b,1\n".length() : body.length);
+                exchange.getResponseBody().flush();
+            }
+        }
+    }
+
+    private void publish(String file) {
+        served = file.getBytes(UTF_8);
+        validators = Map.of("ETag", "\"" + file.hashCode() + "\"");
+    }
+
+    private String url() {
+        return "http://user:hunter2@127.0.0.1:" + web.getAddress().getPort() + "/prices";
+    }
+
+    private Result pass(String from) {
+        sync(from, "").once();
+        return passes.getLast().result();
+    }
+
+    private Sync sync(String from, String fields) {
+        String json = "{'sources':[{'table':'%s/prices','from':'%s'%s}]}".formatted(tenantName, from, fields);
+        Labels labels = (file, _) -> {
+            Csv bytes = Csv.of(Files.readAllBytes(file));
+            if (!meanwhile.isEmpty()) {
+                meanwhile.remove().run();
+            }
+            return bytes;
+        };
+        return new Sync(
+                almanac,
+                Sources.parse(json.replace('\'', '"').getBytes(UTF_8)),
+                _ -> bucket,
+                files,
+                labels,
+                passes::add);
+    }
+
+    private void assertHolds(String file) {
+        assertThat(rows()).isEqualTo(file.lines().skip(1).toList());
+    }
+}

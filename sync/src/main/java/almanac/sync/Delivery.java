@@ -1,0 +1,66 @@
+package almanac.sync;
+
+import almanac.client.AlmanacClientException;
+import almanac.client.Csv;
+import almanac.client.Table;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
+import almanac.client.UploadResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
+record Delivery(Table table, boolean merges, UploadOptions options, Labels labels) {
+    private static final int PARTS_AT_ONCE = 4;
+
+    UploadResult send(Origin.Found found) throws IOException {
+        List<Origin.Piece> pieces = found.pieces();
+        if (pieces.size() == 1) {
+            Csv file = labels.of(pieces.getFirst().fetch(), pieces.getFirst().name());
+            found.unchanged().run();
+            return merges ? table.merge(file, options) : table.replace(file, options);
+        }
+        Upload upload = merges ? table.openMerge(options) : table.openUpload(options);
+        try {
+            // The first part settles the header for the others.
+            put(upload, pieces, 1);
+            var _ = IntStream.rangeClosed(2, pieces.size())
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(PARTS_AT_ONCE, number -> put(upload, pieces, number)))
+                    .toList();
+            found.unchanged().run();
+        } catch (IOException | RuntimeException failure) {
+            abort(upload);
+            if (failure instanceof UncheckedIOException unchecked) {
+                throw unchecked.getCause();
+            }
+            throw failure;
+        }
+        return upload.commit(pieces.size());
+    }
+
+    private int put(Upload upload, List<Origin.Piece> pieces, int number) {
+        Origin.Piece piece = pieces.get(number - 1);
+        try {
+            Path file = piece.fetch();
+            upload.putPart(number, labels.of(file, piece.name()));
+            Files.delete(file);
+            return number;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void abort(Upload upload) {
+        try {
+            upload.abort();
+        } catch (AlmanacClientException _) {
+            // The cluster ends an upload that stays idle.
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package almanac.sync;
+
+import almanac.client.TableName;
+import almanac.client.UploadOptions;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of sources.json.
+ *
+ * @param from it may hold a password, like {@code headers}, so neither goes into a message or to the cluster
+ * @param quiet how long it must have been still before it is read
+ * @param s3 its {@code s3_endpoint} and {@code s3_region}, if it gives them
+ */
+public record Source(
+        TableName table,
+        String from,
+        Duration every,
+        @Nullable Duration quiet,
+        boolean merges,
+        UploadOptions options,
+        Map<String, String> headers,
+        Map<String, String> s3) {
+    boolean isInBucket() {
+        return from.startsWith("s3://");
+    }
+
+    /** Tells it from other sources, whatever its password. */
+    String identity() {
+        return isInBucket() ? from : withoutUser().toString();
+    }
+
+    URI withoutUser() {
+        String user = URI.create(from).getRawUserInfo();
+        int start = from.indexOf("//") + 2;
+        return URI.create(user == null ? from : from.substring(0, start) + from.substring(start + user.length() + 1));
+    }
+
+    @Override
+    public String toString() {
+        return "the source of " + table;
+    }
+}

@@ -1,0 +1,39 @@
+package almanac.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SourcesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'table':'a/b','from':'http://u:hunter2@h/a b'}                             | from must be
+            {'table':'a/b','from':hunter2}                                              | line 1
+            {'table':'a/b','from':'s3://b/k','every':5}                                 | unknown field every
+            {'table':'a/b','from':'s3://b/k','every_seconds':0}                         | every_seconds must be
+            {'table':'a/b','from':'s3://b/k','options':{'base':3}}                      | option base
+            {'table':'a/b','from':'s3://b/k'},{'table':'a/b','from':'s3://b/other'}     | source 2: an earlier source
+            {'from':'s3://b/k'}                                                         | table must be
+            """)
+    void flawIsNamedAndNoPasswordIs(String entries, String flaw) {
+        assertThatThrownBy(() -> parse("{'sources':[" + entries + "]}"))
+                .hasMessageContaining(flaw)
+                .hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void newPasswordMakesNoOtherSource() {
+        List<Source> both = parse(
+                "\uFEFF{'sources':[{'table':'a/b','from':'https://u:old@h/f?x'},\r\n{'table':'a/c','from':'https://h/f?x'}]}");
+        assertThat(both.getFirst().identity()).isEqualTo(both.getLast().identity());
+    }
+
+    private static List<Source> parse(String json) {
+        return Sources.parse(json.replace('\'', '"').getBytes(UTF_8));
+    }
+}
