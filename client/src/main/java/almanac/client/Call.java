@@ -200,15 +200,6 @@ final class Call {
         return body instanceof Payload file ? file : null;
     }
 
-    /** One more connection's share of this call's file, which goes to {@code T/replace}. */
-    Call strand(String braid, Payload records) {
-        // A query has its slashes escaped.
-        String table = target.substring(0, target.lastIndexOf("/"));
-        return new Call("PUT", table + "/braids/" + braid)
-                .body("application/octet-stream", records)
-                .expecting("braid");
-    }
-
     /** Asks whether any node has this write in hand. */
     Call question() {
         return get("/v1/in-hand")

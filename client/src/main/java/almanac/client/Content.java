@@ -34,4 +34,14 @@ interface Content {
     OptionalInt crc32c();
 
     Reading open() throws IOException;
+
+    /** Content of which any range can be read by itself. */
+    interface Seekable extends Content {
+        Reading open(long from, long to) throws IOException;
+
+        @Override
+        default Reading open() throws IOException {
+            return open(0, length());
+        }
+    }
 }

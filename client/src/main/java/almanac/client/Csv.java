@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a file, which is CSV unless it is declared as {@link #parquet} or {@link #jsonLines}.
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
  * Bytes that aren't compressed already are packed with zstd on their way, for as long as that is faster.
  */
 public final class Csv {
+    private static final String CSV = "text/csv";
     private static final String PARQUET = "application/vnd.apache.parquet";
 
     /** Even frames that aren't packed cost both ends a copy. A larger body has them, since its link may slow down. */
@@ -105,7 +107,7 @@ public final class Csv {
     }
 
     private static Csv from(Origin origin) {
-        return new Csv(origin, "text/csv", "", sent -> {});
+        return new Csv(origin, CSV, "", sent -> {});
     }
 
     /** Declares that the file is Parquet. */
@@ -133,8 +135,7 @@ public final class Csv {
         return new Csv(origin, type, encoding, sentBytes);
     }
 
-    /** @param mayBraid false where the caller has its own way to use several connections */
-    Call applyTo(Call call, Packing packing, boolean mayBraid) {
+    Call applyTo(Call call, Packing packing) {
         Content content = content();
         boolean isPackable = encoding.isEmpty()
                 && !type.equals(PARQUET)
@@ -148,10 +149,7 @@ public final class Csv {
         Content sent = packs ? new PackedContent(content, packing, progress) : content;
         LongConsumer ofSent =
                 packs ? position -> {} : isPackable ? packing.watching().andThen(progress) : progress;
-        Payload payload = mayBraid && content.length() >= Braid.LEAST_BYTES
-                ? new Payload(new Braid(sent, ofSent), position -> {})
-                : new Payload(sent, ofSent);
-        return call.body(type, payload).lengthy();
+        return call.body(type, new Payload(sent, ofSent)).lengthy();
     }
 
     /** The same bytes for several steps of one call, so that a file is stamped and summed once. */
@@ -177,6 +175,21 @@ public final class Csv {
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
         }
+    }
+
+    /** Null unless it is uncompressed CSV, of which any range can be read. */
+    Content.@Nullable Seekable cuttable() {
+        return encoding.isEmpty() && type.equals(CSV) && content() instanceof Content.Seekable seekable
+                ? seekable
+                : null;
+    }
+
+    static Csv ofContent(Content content) {
+        return from(() -> content);
+    }
+
+    LongConsumer progress() {
+        return progress;
     }
 
     String type() {

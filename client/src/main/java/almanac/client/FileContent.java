@@ -12,7 +12,7 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** A file as it was when the call began. One that is written to afterwards may be half old and half new. */
-final class FileContent implements Content {
+final class FileContent implements Content.Seekable {
     private final Path file;
     private final Map<String, Object> stamp;
     private final long length;
@@ -38,11 +38,11 @@ final class FileContent implements Content {
     }
 
     @Override
-    public Reading open() throws IOException {
+    public Reading open(long from, long to) throws IOException {
         requireUnchanged();
         FileChannel channel = FileChannel.open(file);
         return new Reading() {
-            private long left = length;
+            private long left = to - from;
 
             @Override
             public @Nullable ByteBuffer next() throws IOException {
@@ -50,7 +50,7 @@ final class FileContent implements Content {
                     return null;
                 }
                 ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, left));
-                if (channel.read(piece) <= 0) {
+                if (channel.read(piece, to - left) <= 0) {
                     throw changed();
                 }
                 left -= piece.position();

@@ -8,7 +8,7 @@ import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /** Bytes in memory, which are sent without being copied. */
-final class MemoryContent implements Content {
+final class MemoryContent implements Content.Seekable {
     private final List<ByteBuffer> pieces = new ArrayList<>();
 
     MemoryContent(List<ByteBuffer> buffers) {
@@ -33,8 +33,18 @@ final class MemoryContent implements Content {
     }
 
     @Override
-    public Reading open() {
-        Iterator<ByteBuffer> rest = pieces.iterator();
-        return () -> rest.hasNext() ? rest.next().duplicate() : null;
+    public Reading open(long from, long to) {
+        List<ByteBuffer> within = new ArrayList<>();
+        long start = 0;
+        for (ByteBuffer piece : pieces) {
+            long first = Math.max(from, start);
+            long end = Math.min(to, start + piece.remaining());
+            if (first < end) {
+                within.add(piece.slice((int) (first - start), (int) (end - first)));
+            }
+            start += piece.remaining();
+        }
+        Iterator<ByteBuffer> rest = within.iterator();
+        return () -> rest.hasNext() ? rest.next() : null;
     }
 }

@@ -44,12 +44,6 @@ final class Payload implements BodyPublisher {
         subscriber.onSubscribe(sending);
     }
 
-    /** Null unless more connections may help to carry it. */
-    @Nullable
-    Braid braid() {
-        return content instanceof Braid braid ? braid : null;
-    }
-
     /** Why no attempt can send the content any more, if that is so. */
     @Nullable
     Problem flaw() {

@@ -174,7 +174,7 @@ public final class Table {
         return commit(options.applyTo(editCall("POST", path + "/edits").json(body)));
     }
 
-    /** Replaces the table's rows with the file's in one request, and returns at the commit. */
+    /** Replaces the table's rows with the file's, and returns at the commit. The cluster's builders share a large CSV file. */
     public UploadResult replace(Csv file) {
         return replace(file, UploadOptions.DEFAULT);
     }
@@ -185,7 +185,7 @@ public final class Table {
         Optional<UploadResult> unsent = pinned.isWorthAskingAbout()
                 ? KnownFile.replace(transport, path, List.of(pinned).iterator(), begun)
                 : Optional.empty();
-        return unsent.orElseGet(() -> inOneRequest("/replace", pinned, begun));
+        return unsent.orElseGet(() -> send("/replace", pinned, begun));
     }
 
     /**
@@ -223,13 +223,14 @@ public final class Table {
                 : KnownFile.retry(transport, path, parts, keyed);
     }
 
-    /** Puts a file of only the rows that changed into the previous file, in one request. */
+    /** Puts a file of only the rows that changed into the previous file. */
     public UploadResult merge(Csv file) {
         return merge(file, UploadOptions.DEFAULT);
     }
 
     public UploadResult merge(Csv file, UploadOptions options) {
-        return inOneRequest("/merge", file, file.isSlowToRead() ? beginMerge(options) : options);
+        UploadOptions begun = file.isSlowToRead() ? beginMerge(options) : options;
+        return send("/merge", file.pinned(), begun);
     }
 
     /** As {@link #openUpload}, for a merge. */
@@ -408,9 +409,12 @@ public final class Table {
         return new Commit(transport.json(call, "version"));
     }
 
-    private UploadResult inOneRequest(String verb, Csv file, UploadOptions options) {
-        return new UploadResult(transport.upload(
-                options.applyTo(Call.write("POST", path + verb)), file, /* mayBraid= */ true, "version"));
+    /** A large file has a key by now, and is pinned. */
+    private UploadResult send(String verb, Csv file, UploadOptions options) {
+        return new CutFile(transport, this, file, options, verb.equals("/merge"))
+                .send()
+                .orElseGet(() -> new UploadResult(
+                        transport.upload(options.applyTo(Call.write("POST", path + verb)), file, "version")));
     }
 
     private Call editCall(String method, String target) {

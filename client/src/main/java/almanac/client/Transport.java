@@ -1,6 +1,5 @@
 package almanac.client;
 
-import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
 import java.util.List;
@@ -146,8 +145,8 @@ final class Transport {
     }
 
     /** As {@link #json}, with the file as the call's body. */
-    JsonTree upload(Call call, Csv file, boolean mayBraid, String field) {
-        Call whole = file.applyTo(call, packing, mayBraid);
+    JsonTree upload(Call call, Csv file, String field) {
+        Call whole = file.applyTo(call, packing);
         packing.callBegan();
         try {
             return json(whole, field);
@@ -157,35 +156,8 @@ final class Transport {
     }
 
     CompletableFuture<Response> attempt(Call call, HttpNode node) {
-        Payload file = call.payload();
-        Braid braid = file == null ? null : file.braid();
-        return braid == null ? request(call, node) : braided(call, braid, node);
-    }
 
-    private CompletableFuture<Response> request(Call call, HttpNode node) {
         return http.send(call.to(node.url(), token), Response.reader(call));
-    }
-
-    /** The attempt's further requests end with it, and it fails if one of them has lost something. */
-    private CompletableFuture<Response> braided(Call call, Braid braid, HttpNode node) {
-        CompletableFuture<Response> outcome = new CompletableFuture<>();
-        Braid.Attempt attempt = braid.begin((id, records) -> {
-            CompletableFuture<Response> strand = request(call.strand(id, records), node);
-            outcome.whenComplete((reply, failure) -> strand.cancel(true));
-            return strand.handle((reply, failure) -> reply != null && reply.isSuccess());
-        });
-        CompletableFuture<Response> first = request(call.header(Braid.HEADER, attempt.id), node);
-        first.whenComplete((reply, failure) -> {
-            if (failure == null) {
-                outcome.complete(reply);
-            } else {
-                outcome.completeExceptionally(failure);
-            }
-        });
-        attempt.broken.thenRun(
-                () -> outcome.completeExceptionally(new IOException("one of the file's connections failed")));
-        outcome.whenComplete((reply, failure) -> first.cancel(true));
-        return outcome;
     }
 
     /** An edit goes first to its table's committer, if that is known. After its restart, most of what is known is old. */

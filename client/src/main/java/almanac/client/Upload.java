@@ -33,10 +33,7 @@ public final class Upload {
     /** Returns once the part is durable. Numbers count from 1, and each part is a whole file: CSV has its header. */
     public JsonTree putPart(int number, Csv part) {
         return transport.upload(
-                Call.write("PUT", path + "/parts/" + number).sharedBy(crew, part.length()),
-                part,
-                /* mayBraid= */ false,
-                "part");
+                Call.write("PUT", path + "/parts/" + number).sharedBy(crew, part.length()), part, "part");
     }
 
     /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */

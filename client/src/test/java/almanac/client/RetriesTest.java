@@ -233,7 +233,7 @@ class RetriesTest {
     }
 
     @Test
-    void braidThatIsDamagedTwiceLeavesTheOutcomeUnknown() {
+    void bodyThatIsBrokenTwiceLeavesTheOutcomeUnknown() {
         assertUnknownAfterTwo(brokenBody("invalid_request"), ZIPPED);
     }
 
@@ -425,7 +425,7 @@ class RetriesTest {
             });
             CompletableFuture<Boolean> endedWhole = new CompletableFuture<>();
             CompletableFuture<Flow.Subscription> demand = new CompletableFuture<>();
-            broken.applyTo(Call.write("POST", "/"), new Packing(System::nanoTime), false)
+            broken.applyTo(Call.write("POST", "/"), new Packing(System::nanoTime))
                     .to(URI.create("http://127.0.0.1"), "secret")
                     .bodyPublisher()
                     .orElseThrow()

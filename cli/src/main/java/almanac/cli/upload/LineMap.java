@@ -1,5 +1,6 @@
 package almanac.cli.upload;
 
+import almanac.engine.port.CsvLayout;
 import almanac.readers.csv.Header;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,7 +10,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Turns the server's "part 7, line 12" into a line of the user's own file. Thread-safe. */
 final class LineMap {
-    private static final int HEADER_LINE = Header.LINES_ABOVE_IN_PART + 1;
+    private static final int HEADER_LINE = CsvLayout.LINES_ABOVE_IN_PART + 1;
 
     private static final Pattern LINE = Pattern.compile("line (\\d+)(?: of part (\\d+))?");
 

@@ -12,9 +12,9 @@ import almanac.client.UploadResult;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Problem;
+import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
-import almanac.readers.csv.Header;
 import almanac.readers.options.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,7 +136,7 @@ final class Transfer implements InParts {
         Map<String, String> ofParts = new TreeMap<>(query);
         // The splitter applies these. Each part is then RFC 4180 in UTF-8, with lines of its own above its header.
         ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "trailing_comments", "escape", "quote"));
-        ofParts.put("skip_lines", Integer.toString(Header.LINES_ABOVE_IN_PART));
+        ofParts.put("skip_lines", Integer.toString(CsvLayout.LINES_ABOVE_IN_PART));
         return options.toClient(ofParts, idempotencyKey);
     }
 

@@ -274,6 +274,14 @@ final class Cases {
         add("replace", "a row too many as edits", REFUSED, (tenant, _) -> asEdits(tenant, Limits.HAND_EDITED_ROWS + 1));
     }
 
+    private static Request startOfFile(Tenant tenant, String id, String start) {
+        return tenant.unmade()
+                .request(id)
+                .with("bytes", "100000000")
+                .with("crc32c", "1")
+                .text(start);
+    }
+
     private static void uploads() {
         add(
                 "openUpload",
@@ -297,15 +305,11 @@ final class Cases {
                 (tenant, id) ->
                         ofUpload(tenant.unmade(), id, WIDE_FILE, WIDE_ROW).json(Map.of("parts", 2)));
         add(
-                "addStrand",
-                "a small strand of no braid",
-                ANSWERED,
-                (tenant, id) -> tenant.request(id).with("braid", "b").text("x"));
-        add(
-                "addStrand",
-                "a large strand of no braid",
-                ANSWERED,
-                (tenant, id) -> tenant.request(id).with("braid", "b").text(WIDE_FILE));
+                "cutFile",
+                "the start of a file",
+                SERVED,
+                (tenant, id) -> startOfFile(tenant, id, "k,v\n" + lines(8000, at -> "k" + at + ",1")));
+        add("cutFile", "a start of the largest rows", ANSWERED, (tenant, id) -> startOfFile(tenant, id, WIDE_FILE));
         add(
                 "isInHand",
                 "the longest key",

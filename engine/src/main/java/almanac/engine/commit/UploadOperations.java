@@ -73,7 +73,7 @@ final class UploadOperations {
 
     Outcome open(Upload asked, @Nullable SmallFile file) {
         Request request = asked.request();
-        if (asked.resumable()) {
+        if (!asked.standsForItsFile()) {
             return draft.onceAlone(request, () -> {
                 authorize(asked);
                 Upload upload = opened(asked, table.version());
@@ -103,6 +103,9 @@ final class UploadOperations {
                 ? cutShort.base()
                 : table.version();
         Upload upload = opened(asked, base);
+        if (upload.resumable() && !upload.checks().mayOpen(table, history)) {
+            return new Outcome.Refused(Upload.uncut().problem());
+        }
         Outcome.Ended ended = file == null ? null : commitAtOnce(upload, file);
         if (ended != null) {
             return remember(upload, ended);
@@ -208,8 +211,9 @@ final class UploadOperations {
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
         news.ended(upload, ended);
         draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(ended));
-        if (upload.bindsKey() && Upload.bindsKey(ended)) {
-            draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ended));
+        Outcome.Ended ofKey = upload.outcomeOfKey(ended);
+        if (ofKey != null) {
+            draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ofKey));
         }
         return ended;
     }

@@ -32,8 +32,30 @@ public record CsvLayout(
         @Nullable String rangePrefix) {
     public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null, null, null, null);
 
+    /** In a part that was cut from a longer file: a {@code sep=} line, and a note of what the file has left out. */
+    public static final int LINES_ABOVE_IN_PART = 2;
+
     /** Says that keys without a length are single addresses. */
     public static final String NO_RANGE_END = "none";
+
+    /** Whether its rows can be read as they stand under another header, so that a client may cut the file without parsing it. */
+    public boolean hasStandardRows() {
+        return columns == null && comment == null && backslashes == null && quotes == null && trim == null;
+    }
+
+    CsvLayout skipping(long lines) {
+        return new CsvLayout(
+                columns,
+                lines,
+                comment,
+                backslashes,
+                quotes,
+                trim,
+                skipReportLines,
+                skipTrailingComments,
+                rangeEnd,
+                rangePrefix);
+    }
 
     public boolean statesRanges() {
         return rangeEnd != null || rangePrefix != null;

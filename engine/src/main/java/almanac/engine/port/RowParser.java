@@ -33,6 +33,12 @@ public interface RowParser {
             this(encoding, delimiter, layout, needsRows, false);
         }
 
+        /** For a part that was cut from a file in this dialect, and given a top that states its layout. */
+        public Dialect ofCutPart() {
+            return new Dialect(
+                    encoding, delimiter, layout.skipping(CsvLayout.LINES_ABOVE_IN_PART), needsRows, marksDeletions);
+        }
+
         public int mostColumns() {
             return Limits.COLUMNS + (marksDeletions ? 1 : 0);
         }

@@ -109,6 +109,10 @@ public sealed interface Outcome {
             return new Ended(upload, state, base, result, problem, digest, schema, report, relisting, bytes);
         }
 
+        Ended ofWhole(BytesRead file) {
+            return new Ended(upload, state, base, result, problem, null, schema, report, relisting, file);
+        }
+
         /** As a reply needs it. */
         public Ended withoutReport() {
             return new Ended(upload, state, base, result, problem, digest, null, List.of(), null, read);

@@ -9,13 +9,16 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.SteadyClock;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
+import almanac.engine.port.RowParser;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Table;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overwrite whether the file ends all edits at or before the base
  * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
+ * @param whole the file that its client cuts into parts, if it stands for the one request that would have carried that
  * @param origin null also in a record of 0.2.0
  * @param openedMillis 0 in a record of 0.2.0
  */
@@ -40,6 +44,7 @@ public record Upload(
         EditPolicy policy,
         long base,
         @Nullable Origin origin,
+        @JsonInclude(JsonInclude.Include.NON_NULL) Outcome.@Nullable BytesRead whole,
         Progress progress,
         long openedMillis) {
     public static final Family<Upload> FAMILY =
@@ -191,7 +196,32 @@ public record Upload(
 
     /** Whether this upload's end is the outcome of its request. */
     public boolean bindsKey() {
-        return !resumable() && plan().commits();
+        return standsForItsFile() && plan().commits();
+    }
+
+    /** Whether its request is for the whole of the work, and not just for an opening. A retry is then a new upload with the same base. */
+    public boolean standsForItsFile() {
+        return !resumable() || whole != null;
+    }
+
+    /**
+     * What its end leaves as the outcome of its request, if anything. A file that was cut is known by its length and checksum. Its flaws are
+     * found again in one request, since they may be the cuts' own, and their lines are those of the parts.
+     */
+    public Outcome.@Nullable Ended outcomeOfKey(Outcome.Ended end) {
+        if (!bindsKey() || !bindsKey(end) || (whole != null && isFaultOfFile(end.problem()))) {
+            return null;
+        }
+        return whole == null ? end : end.ofWhole(whole);
+    }
+
+    /** How its parts are read, or its file. */
+    public RowParser.Dialect dialect(Encoding sent) {
+        return !resumable()
+                ? options.dialectOfFile(sent)
+                : whole == null
+                        ? options.dialectOfPart(sent)
+                        : options.dialectOfPart(sent).ofCutPart();
     }
 
     /** As it is opened, at that version and under those settings, where its options leave them a say. */
@@ -209,12 +239,14 @@ public record Upload(
                 inForce,
                 chosen,
                 origin,
+                whole,
                 progress,
                 openedMillis);
     }
 
     public Upload startingFrom(@Nullable Origin found) {
-        return new Upload(id, table, kind, request, options, overwrite, policy, base, found, progress, openedMillis);
+        return new Upload(
+                id, table, kind, request, options, overwrite, policy, base, found, whole, progress, openedMillis);
     }
 
     /** Whether a purge may be committed while it is open. */
@@ -231,7 +263,8 @@ public record Upload(
         boolean moves =
                 outlastsPurges() && earlier() == Terms.Earlier.STAND && policy.effectiveOnClash() != Terms.OnClash.FILE;
         long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
-        return new Upload(id, table, kind, request, options, overwrite, policy, later, origin, progress, openedMillis);
+        return new Upload(
+                id, table, kind, request, options, overwrite, policy, later, origin, whole, progress, openedMillis);
     }
 
     /** What becomes of the edits at or before its base. */
@@ -257,7 +290,8 @@ public record Upload(
     }
 
     public Upload at(Progress next) {
-        return new Upload(id, table, kind, request, options, overwrite, policy, base, origin, next, openedMillis);
+        return new Upload(
+                id, table, kind, request, options, overwrite, policy, base, origin, whole, next, openedMillis);
     }
 
     public Outcome.Ended aborted() {
@@ -265,6 +299,11 @@ public record Upload(
                 .because("The upload was aborted. Start a new one.")
                 .problem();
         return Outcome.Ended.without(this, State.ABORTED, why, null);
+    }
+
+    public static AlmanacException uncut() {
+        return ErrorCode.FILE_UNKNOWN.because(
+                "This file can't be taken in parts. Send it in one request, under the same key.");
     }
 
     public static AlmanacException overtaken() {

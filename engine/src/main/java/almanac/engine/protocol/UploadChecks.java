@@ -50,6 +50,18 @@ public final class UploadChecks {
         }
     }
 
+    public boolean mayOpen(Table current, History history) {
+        try {
+            checkOpening(current, history);
+            return true;
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Throws the refusal, if there is one, that follows from what was committed after the base. */
     public void check(Table current) {
         if (plan instanceof UploadPlan.AsEdits) {

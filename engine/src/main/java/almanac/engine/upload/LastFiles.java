@@ -149,7 +149,7 @@ public final class LastFiles {
         if (known == null
                 || !known.isOf(table)
                 || !known.digest().equals(digest)
-                || known.reading() != readingOf(fingerprint(upload.options().dialectOfFile(encoding)), upload)
+                || known.reading() != readingOf(fingerprint(upload.dialect(encoding)), upload)
                 || !(upload.plan() instanceof UploadPlan.Replace)
                 || new NextShards(node, upload).areAskedToChange()
                 || !upload.columns().renames(table).isEmpty()

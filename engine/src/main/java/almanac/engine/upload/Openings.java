@@ -2,6 +2,11 @@ package almanac.engine.upload;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Problem;
+import almanac.engine.protocol.KeyedWrites;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadHead;
 import java.util.HashMap;
@@ -9,23 +14,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Limits a tenant's open uploads, whose records every node holds in memory. Tasks only. */
+/** Opens uploads in parts. It limits a tenant's open ones, whose records every node holds in memory. Tasks only. */
 final class Openings {
     private static final int MAX_PER_TABLE = 100;
     private static final int MAX_PER_TENANT = 1000;
     private static final int MAX_TENANT_BYTES = 2 << 20;
 
     private final Catalog catalog;
+    private final UploadLog log;
+    private final KeyedWrites keyed;
 
     /** Those that this node has let in, and that the mirror may still lack. */
     private final Map<Long, UploadHead> begun = new HashMap<>();
 
-    Openings(Catalog catalog) {
+    Openings(Catalog catalog, UploadLog log, KeyedWrites keyed) {
+        this.log = log;
+        this.keyed = keyed;
         this.catalog = catalog;
     }
 
+    /** Returns the opening, or else the outcome that its key has. A refusal is thrown. */
+    Outcome open(Upload draft) {
+        try {
+            keyed.checkUnlessRetried(draft.table(), draft.request(), () -> {
+                log.checkRoom(draft.table());
+                begin(draft);
+            });
+            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, null));
+            if (outcome instanceof Outcome.Refused(Problem problem)) {
+                throw new AlmanacException(problem);
+            }
+            return outcome;
+        } finally {
+            begun.remove(draft.id());
+        }
+    }
+
     /** Throws 429 if the upload would be one too many. */
-    void begin(Upload draft) {
+    private void begin(Upload draft) {
         UploadHead head = UploadHead.of(draft);
         List<UploadHead> open = Stream.concat(
                         UploadHead.all(catalog).stream().filter(other -> !begun.containsKey(other.id())),
@@ -41,10 +67,5 @@ final class Openings {
                     + (MAX_TENANT_BYTES >> 20) + " MiB of names and options. Commit or abort some first.");
         }
         begun.put(head.id(), head);
-    }
-
-    /** The committer has answered, or has failed to. */
-    void end(Upload draft) {
-        begun.remove(draft.id());
     }
 }

@@ -20,7 +20,6 @@ import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.KeyedWrites;
-import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Received;
@@ -67,7 +66,7 @@ public final class PartUploads {
         this.keyed = new KeyedWrites(node, writes::send);
         this.log = log;
         this.parser = parser;
-        this.openings = new Openings(node.catalog());
+        this.openings = new Openings(node.catalog(), log, keyed);
         this.resumer = new Resumer(node, log, parser, isDiskSound);
     }
 
@@ -79,19 +78,14 @@ public final class PartUploads {
 
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
-        try {
-            keyed.checkUnlessRetried(table, draft.request(), () -> {
-                log.checkRoom(table);
-                openings.begin(draft);
-            });
-            return switch (log.writes().send(table, new Operation.OpenUpload(draft, null))) {
-                case Outcome.Opened opened -> opened;
-                case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
-                default -> throw Request.keyReused();
-            };
-        } finally {
-            openings.end(draft);
+        if (openings.open(draft) instanceof Outcome.Opened opened) {
+            return opened;
         }
+        throw Request.keyReused();
+    }
+
+    public CutFiles cutFiles() {
+        return new CutFiles(node, log, keyed, openings);
     }
 
     /** Returns the part's number of rows once it is saved. */
@@ -192,8 +186,7 @@ public final class PartUploads {
         Table current = checkedTable(record);
         log.checkRoom(table);
         ObjectWriter objects = ObjectWriter.atRandom(node, id);
-        try (Intake intake = new Intake(
-                node, parser, body, upload.options().dialectOfPart(encoding), number, log.quotaBytes(table))) {
+        try (Intake intake = new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {
             boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(upload), number);
             Arrivals arrivals = log.arrivals(record);

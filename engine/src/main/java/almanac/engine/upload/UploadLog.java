@@ -176,6 +176,15 @@ public final class UploadLog {
 
     /** The committer fills in the base, and whether it overwrites, as it opens the upload. */
     Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
+        return draft(table, kind, request, options, null);
+    }
+
+    Upload draft(
+            TableName table,
+            Upload.Kind kind,
+            Request request,
+            UploadOptions options,
+            Outcome.@Nullable BytesRead whole) {
         // The quotas must count an upload that ended a moment ago.
         barriers.pass();
         Upload.Progress progress = Upload.Progress.open(node.id());
@@ -189,6 +198,7 @@ public final class UploadLog {
                 EditPolicy.UNSET,
                 0,
                 null,
+                whole,
                 progress,
                 node.scheduler().wallMillis());
     }

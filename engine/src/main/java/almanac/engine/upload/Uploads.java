@@ -111,7 +111,8 @@ public final class Uploads {
         Upload draft = draft(table, caller, options, encoding);
         Outcome.Ended end = attempt(draft, () -> null, workflow -> {
             if (digest.equals(NO_FILE)) {
-                if (mayOpen(workflow.upload())) {
+                // If not, its file is to get that refusal, and a lack of room must not keep the file away.
+                if (workflow.upload().checks().mayOpen(node.table(table), history)) {
                     log.checkRoom(table);
                 }
                 throw LastFiles.unknown();
@@ -130,19 +131,6 @@ public final class Uploads {
             throw DigestKind.of(digest) == DigestKind.of(end.digest()) ? Request.keyReused() : LastFiles.unknown();
         }
         return end.orThrow();
-    }
-
-    /** If not, its file is to get that refusal, and a lack of room must not keep the file away. */
-    private boolean mayOpen(Upload upload) {
-        try {
-            upload.checks().checkOpening(node.table(upload.table()), history);
-            return true;
-        } catch (AlmanacException e) {
-            if (!e.code().isRefusal()) {
-                throw e;
-            }
-            return false;
-        }
     }
 
     /** Commits the rows and columns of an earlier version as a new one. */
@@ -169,9 +157,14 @@ public final class Uploads {
     }
 
     private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
-        Encoding read = options.dialectOfFile(sent).encoding();
-        Request request = Request.of(caller, new Replace("replace", options), read);
-        return log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
+        return log.draft(table, Upload.Kind.ONE_REQUEST, requestOf(caller, options, sent), options);
+    }
+
+    static Request requestOf(Caller caller, UploadOptions options, Encoding sent) {
+        return Request.of(
+                caller,
+                new Replace("replace", options),
+                options.dialectOfFile(sent).encoding());
     }
 
     private Restore undoing(TableName table, long upload) {

@@ -220,6 +220,7 @@ final class Auditor {
                 end.base(),
                 null,
                 null,
+                null,
                 0);
     }
 

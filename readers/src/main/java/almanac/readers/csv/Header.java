@@ -32,8 +32,6 @@ public record Header(
         int part,
         SkippedLines above,
         @Nullable CutNote cut) {
-    /** In a {@link #topOfPart}, a {@code sep=} line and a {@link CutNote}. */
-    public static final int LINES_ABOVE_IN_PART = 2;
 
     /** Its names. A file that is in doubt is refused, unless they name all of its table's columns, which are asked for only then. */
     public List<String> namesFor(Supplier<List<String>> tableColumns) {

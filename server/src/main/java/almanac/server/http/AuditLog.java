@@ -34,7 +34,7 @@ final class AuditLog {
             .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .build());
 
-    private static final Pattern UNAUDITED = Pattern.compile(".*/(row|rows|edits|lookup|parts|braids)(/.*)?");
+    private static final Pattern UNAUDITED = Pattern.compile(".*/(row|rows|edits|lookup|parts)(/.*)?");
     private static final String HIDDEN = "...";
     private static final List<String> RESULTS = List.of("id", "upload", "version", "rows", "resumed");
 

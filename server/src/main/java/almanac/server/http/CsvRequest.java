@@ -20,7 +20,7 @@ final class CsvRequest {
     private CsvRequest() {}
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */
-    static Body body(Exchange exchange, Braids braids, int part) {
+    static Body body(Exchange exchange, int part) {
         if (header(exchange, HttpHeaders.CONTENT_TYPE).startsWith("multipart/")) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
@@ -34,14 +34,21 @@ final class CsvRequest {
         Executor workers = exchange.capacity.workers();
         if (compression != Encoding.Compression.ZSTD) {
             BodyDigests digests = BodyDigests.of(headers);
-            Body sent = CheckedBody.of(braids.bodyOf(exchange), digests, workers);
+            Body sent = CheckedBody.of(asSent(exchange), digests, workers);
             return compression == Encoding.Compression.GZIP ? new GzipBody(sent, exchange) : sent;
         }
-        BodyDigests asSent = BodyDigests.of(headers, BodyDigests.AS_SENT);
+        BodyDigests ofSent = BodyDigests.of(headers, BodyDigests.AS_SENT);
         BodyDigests ofFile = BodyDigests.of(headers, List.of(BodyDigests.UNENCODED));
-        UnzippedBody file = new UnzippedBody(CheckedBody.of(braids.bodyOf(exchange), asSent, workers), part, exchange);
+        UnzippedBody file = new UnzippedBody(CheckedBody.of(asSent(exchange), ofSent, workers), part, exchange);
         exchange.onReply(() -> workers.execute(file::close));
         return CheckedBody.of(file, ofFile, workers);
+    }
+
+    private static Body asSent(Exchange exchange) {
+        Body body = new StreamedBody(exchange);
+        return exchange.request.headers().contains(RecordsBody.HEADER)
+                ? new RecordsBody(body, exchange.capacity.workers())
+                : body;
     }
 
     /** Of the {@link #body}, from which zstd is gone. */

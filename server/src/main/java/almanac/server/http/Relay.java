@@ -61,7 +61,7 @@ final class Relay {
             "Content-Type",
             "Content-Encoding",
             "Expect",
-            Braids.HEADER);
+            RecordsBody.HEADER);
     private static final List<String> REPLY_HEADERS = List.of(
             "Content-Length",
             "Content-Disposition",

@@ -34,7 +34,6 @@ final class StreamedBody implements Body {
 
     private final Exchange exchange;
     private final StreamCharge charge;
-    private final int mostPieceBytes;
     private final Deque<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
     private final long timer;
     private final @Nullable CompletableFuture<Body> whole;
@@ -47,17 +46,12 @@ final class StreamedBody implements Body {
     private @Nullable CompletableFuture<byte[]> reader;
     private long waitedMillis;
 
-    StreamedBody(Exchange exchange) {
-        this(exchange, MAX_PIECE_BYTES);
-    }
-
     /** Nothing is invited until the engine first asks for a piece: by then the upload's base is recorded. */
-    StreamedBody(Exchange exchange, int mostPieceBytes) {
+    StreamedBody(Exchange exchange) {
         this.exchange = exchange;
         this.charge = new StreamCharge(
                 exchange.charge(),
                 Math.max(0, LEAST_HELD_BYTES - exchange.charge().bytes()));
-        this.mostPieceBytes = mostPieceBytes;
         long bytesToCome = exchange.contentLength();
         Limits.checkUpload(/* rows= */ 0, bytesToCome);
         timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
@@ -134,7 +128,7 @@ final class StreamedBody implements Body {
 
     /** Speed is worth only room that nobody is short of. */
     private void widenIfThereIsRoom() {
-        int wider = Math.min(4 * pieceBytes, mostPieceBytes);
+        int wider = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
         Budget budget = exchange.capacity.budget();
         if (wider > pieceBytes
                 && budget.usedBytes() < budget.bytes() / 4

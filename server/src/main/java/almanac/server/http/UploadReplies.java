@@ -3,6 +3,7 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 
 import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.port.SkippedLines;
@@ -17,6 +18,7 @@ import almanac.engine.upload.UploadStatus;
 import almanac.format.cells.Row;
 import almanac.format.rule.Fate;
 import almanac.format.snapshot.FileChanges;
+import almanac.readers.csv.CutPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +73,20 @@ final class UploadReplies {
             reply.put("samples", preview.samples());
         }
         return reply;
+    }
+
+    static Map<String, Object> cut(Map<String, Object> opening, CutPlan plan) {
+        opening.putAll(fields("rows_from", plan.rowsFrom(), "first_top", plan.firstTop(), "top", plan.laterTop()));
+        return opening;
+    }
+
+    /** The outcome of a file's key. A refusal says that it is one, since any other only sends the file another way. */
+    static Map<String, Object> settled(Outcome.Ended end) {
+        try {
+            return result(end.orThrow());
+        } catch (AlmanacException refusal) {
+            throw refusal.with("settled", true);
+        }
     }
 
     static void putChanges(@Nullable FileChanges changes, Map<String, Object> reply) {

@@ -21,6 +21,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.upload.LastFiles;
 import almanac.engine.upload.UploadList;
 import almanac.format.rule.Terms;
+import almanac.readers.csv.CutPlan;
 import almanac.readers.options.CsvOptions;
 import almanac.readers.options.Fields;
 import almanac.readers.options.StrictText;
@@ -29,6 +30,7 @@ import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -73,7 +75,6 @@ final class UploadRoutes {
 
     private final Roster roster;
     private final Engine engine;
-    private final Braids braids = new Braids();
 
     UploadRoutes(Roster roster, Engine engine) {
         this.roster = roster;
@@ -100,7 +101,8 @@ final class UploadRoutes {
                         Route.of(HttpMethod.GET, Route.TABLE + "/uploads", Route.Guard.READ, this::list),
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.EDIT, this::putPart)
                                 .atAnyBuilder(),
-                        Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.EDIT, braids::addStrand),
+                        Route.of(HttpMethod.POST, Route.TABLE + "/cuts", Route.Guard.EDIT, this::cut)
+                                .taking(optionsAnd("as_edits", "mode", "bytes", "crc32c")),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.EDIT, this::commit)
                                 .taking("wait", "same_as"),
                         Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
@@ -129,7 +131,7 @@ final class UploadRoutes {
                 return builder().uploads().repeat(table, exchange.caller(), options, sameAs, encoding);
             }));
         }
-        Body body = CsvRequest.body(exchange, braids, 1);
+        Body body = CsvRequest.body(exchange, 1);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
             return builder()
@@ -176,6 +178,33 @@ final class UploadRoutes {
                 opened -> Reply.json(opening(table, opened))));
     }
 
+    private CompletableFuture<Reply> cut(Exchange exchange) {
+        TableName table = exchange.table();
+        Fields given = exchange.options();
+        UploadOptions options = options(given, "merge".equals(given.oneOf("mode", "replace", "merge")));
+        Encoding encoding = CsvRequest.encoding(exchange);
+        Outcome.BytesRead whole = new Outcome.BytesRead(
+                given.requiredNumber("bytes", 0, Limits.UPLOAD_BYTES),
+                given.requiredNumber("crc32c", 0, 0xFFFF_FFFFL),
+                Outcome.BytesRead.Rest.NONE);
+        BodyDigests digests = BodyDigests.of(exchange.request.headers());
+        return JsonBody.read(exchange)
+                .thenCompose(start -> exchange.run(
+                        () -> {
+                            engine.tenants().require(table.tenant());
+                            Optional<CutPlan> plan = exchange.capacity.compute(
+                                    () -> CutPlan.of(digests.checked(start.join()), options.dialectOfFile(encoding)));
+                            Outcome outcome = builder()
+                                    .parts()
+                                    .cutFiles()
+                                    .open(table, exchange.caller(), options, encoding, whole, plan.isPresent());
+                            return outcome instanceof Outcome.Opened opened
+                                    ? UploadReplies.cut(opening(table, opened), plan.orElseThrow())
+                                    : UploadReplies.settled((Outcome.Ended) outcome);
+                        },
+                        Reply::json));
+    }
+
     private Map<String, Object> opening(TableName table, Outcome.Opened opened) {
         List<String> builders =
                 engine.buildersFor(table).stream().map(roster::urlOf).toList();
@@ -187,7 +216,7 @@ final class UploadRoutes {
         long upload = id(exchange);
         int part = partNumber(exchange);
         Encoding encoding = CsvRequest.encoding(exchange);
-        Body body = CsvRequest.body(exchange, braids, part);
+        Body body = CsvRequest.body(exchange, part);
         return exchange.run(
                 () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
