@@ -1,5 +1,7 @@
 package almanac.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The builders that share one upload. Each part goes to the one that has the fewest of them in hand, so a busy builder gets
- * fewer. One that falls far behind the others loses its parts, and gets no more. Thread-safe.
+ * fewer. One that falls far behind the others loses its parts, and gets no more for a while. Thread-safe.
  */
 final class Crew {
     static final String DIRECT_HEADER = "Almanac-Direct";
@@ -21,7 +23,9 @@ final class Crew {
     /** A part is overdue once it has taken so many times as long as the others' parts of its size. */
     private static final int OVERDUE_FACTOR = 3;
 
-    /** One attempt at a part. */
+    private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+/** One attempt at a part. */
     final class Turn {
         final HttpNode builder;
         private final long bytes;
@@ -48,7 +52,7 @@ final class Crew {
     private final List<HttpNode> builders;
     private final CompletableFuture<?> probed;
     private final List<Turn> inHand = new ArrayList<>();
-    private final Set<HttpNode> slow = new HashSet<>();
+    private final Map<HttpNode, Long> slowAtNanos = new HashMap<>();
 
     /** How long each builder took for its last part, and the bytes of that. */
     private final long[] lastNanos;
@@ -106,7 +110,7 @@ final class Crew {
         }
         boolean isOverdue = 2 * quicker > others;
         if (isOverdue) {
-            slow.add(turn.builder);
+            slowAtNanos.put(turn.builder, now);
         }
         return isOverdue;
     }
@@ -132,7 +136,8 @@ final class Crew {
     }
 
     private boolean isAble(HttpNode builder) {
-        return !builder.isSuspect() && !slow.contains(builder);
+        Long slowAt = slowAtNanos.get(builder);
+return !builder.isSuspect() && (slowAt == null || System.nanoTime() - slowAt > SHUNNED_NANOS);
     }
 
     private long partsAt(HttpNode builder) {

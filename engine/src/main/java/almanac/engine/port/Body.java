@@ -29,7 +29,10 @@ public interface Body {
     /** Tells of more text that the reader has unzipped from it, and may be holding. Throws 429 if there is no room. */
     default void unzipped(int bytes) {}
 
-    static Body of(byte[] file) {
+    /** Where files compete for the parser, the one with the lowest rank goes first. It may change. Any thread. */
+default long rank() { return 0; }
+
+static Body of(byte[] file) {
         Iterator<byte[]> pieces = List.of(file).iterator();
         return () -> CompletableFuture.completedFuture(pieces.hasNext() ? pieces.next() : new byte[0]);
     }

@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import org.jspecify.annotations.Nullable;
+import almanac.engine.admit.Precedence;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.port.Body;
@@ -20,6 +22,11 @@ final class CountedBody implements Body {
     private final Body body;
     private final CRC32C crc = new CRC32C();
     private long length;
+
+/** The same, for those who must not wait while a piece is summed. */
+private volatile long readBytes;
+
+private volatile Precedence.@Nullable Place place;
     private Rest rest = Rest.UNREAD;
     private boolean isTaken;
     private CompletableFuture<byte[]> lastRead = CompletableFuture.completedFuture(new byte[0]);
@@ -59,7 +66,13 @@ final class CountedBody implements Body {
         body.unzipped(bytes);
     }
 
-    synchronized BytesRead soFar() {
+    @Override
+public long rank() { Precedence.Place taken = place; return taken == null ? 0 : taken.rank(readBytes); }
+
+/** The caller closes it. */
+Precedence.Place take(Precedence.Place inLine) { place = inLine; return inLine; }
+
+synchronized BytesRead soFar() {
         return new BytesRead(length, crc.getValue(), rest);
     }
 
@@ -138,6 +151,7 @@ final class CountedBody implements Body {
     private synchronized void count(byte[] piece, int bytes) {
         crc.update(piece, 0, bytes);
         length += bytes;
+readBytes = length;
         rest = piece.length == 0 ? Rest.NONE : Rest.UNREAD;
     }
 

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Precedence;
 import almanac.engine.build.Arrivals;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Transaction;
@@ -186,11 +187,12 @@ public final class PartUploads {
         Table current = checkedTable(record);
         log.checkRoom(table);
         ObjectWriter objects = ObjectWriter.atRandom(node, id);
-        try (Intake intake = new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {
+Arrivals arrivals = log.arrivals(record);
+arrivals.noteSaved(node, id);
+        try (Precedence.Place _ = body.take(log.placeOf(upload, arrivals.textBytes())); Intake intake = new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {
             boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(upload), number);
-            Arrivals arrivals = log.arrivals(record);
-            arrivals.noteSaved(node, id);
+            
             Received received;
             try {
                 received = log.receiver(record, objects)
@@ -225,7 +227,7 @@ public final class PartUploads {
                     : keyed.withoutKey(
                             request, plan, () -> part.isSameAs(node.catalog().get(Part.FAMILY, name)));
             if (outcome.equals(mine)) {
-                arrivals.note(number, received.recordBytes());
+                arrivals.note(number, part);
             }
             return new Attempt(digest, outcome);
         }

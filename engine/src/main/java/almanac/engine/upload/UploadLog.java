@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
@@ -62,6 +63,7 @@ public final class UploadLog {
     private final Map<Long, Arrivals> arrivals = new HashMap<>();
     private final Budget budget;
     private final History history;
+private final Precedence precedence = new Precedence();
 
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
 
@@ -142,7 +144,9 @@ public final class UploadLog {
         return writes;
     }
 
-    /** Null if the tenant's share has no room for another upload. */
+    Precedence.Place placeOf(Upload upload, long earlierBytes) { return precedence.enter(upload.table().tenant(), upload.id(), upload.openedMillis(), earlierBytes); }
+
+/** Null if the tenant's share has no room for another upload. */
     @Nullable
     Charge trySlot(String tenant) {
         Charge charge = budget.open(tenant);

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.NodeLimit;
@@ -80,8 +81,7 @@ public final class Uploads {
         Upload draft = draft(table, caller, options, encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
         Outcome.Ended end;
-        try (Intake intake =
-                new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
+        try (Precedence.Place _ = counted.take(log.placeOf(draft, 0)); Intake intake = new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             end = attempt(draft, small, workflow -> {
                 try {

@@ -1,5 +1,6 @@
 package almanac.readers.parse;
 
+import java.util.function.LongSupplier;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.RowParser;
@@ -27,11 +28,11 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     private record Ready<T>(RowParser.Chunk<T> chunk, int textBytes) {}
 
     private final CompletableFuture<RowParser.Totals> end = new CompletableFuture<>();
-    private final TextMemory memory;
+    private final TextMemory.Share memory;
     private final FileFormat format;
     private final int part;
     private final long firstLine;
-    private final AtomicLong queuedBytes = new AtomicLong();
+    
 
     /** The line on which the next chunk starts, once those before it are ready. */
     private CompletableFuture<Long> nextLine;
@@ -44,8 +45,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     private @Nullable CompletableFuture<Optional<RowParser.Chunk<T>>> taker;
     private volatile boolean discards;
 
-    ChunkQueue(TextMemory memory, FileFormat format, int part, long firstLine) {
-        this.memory = memory;
+    ChunkQueue(TextMemory memory, LongSupplier rank, FileFormat format, int part, long firstLine) { this.memory = memory.open(rank);
         this.format = format;
         this.part = part;
         this.firstLine = firstLine;
@@ -82,12 +82,11 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
             bytes = ready.stream().mapToLong(Ready::textBytes).sum();
             ready.clear();
         }
-        count(-bytes);
+        memory.count(-bytes);
     }
 
-    long queuedBytes() {
-        return queuedBytes.get();
-    }
+    /** See {@link TextMemory.Share#awaitRoom}. */
+@Nullable CompletableFuture<Void> awaitRoom() { return memory.awaitRoom(); }
 
     void add(List<Slice> text, ChunkParser.TextRows rows, Supplier<RowParser.Handler<T>> handlers, Executor lane) {
         if (!text.isEmpty()) {
@@ -100,7 +99,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
 
     /** The chunk counts for so many bytes until it is taken. */
     void add(int bytes, CompletableFuture<ChunkParser.Parsed<T>> parsing) {
-        count(bytes);
+        memory.count(bytes);
         nextLine = nextLine.thenCompose(line -> parsing.handle((parsed, failure) -> {
             if (failure != null) {
                 throw locate(failure, line);
@@ -116,7 +115,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
         nextLine.whenComplete((_, failure) -> {
             if (failure != null) {
                 end.completeExceptionally(AlmanacException.unwrap(failure));
-                parsing.whenComplete((_, _) -> count(-bytes));
+                parsing.whenComplete((_, _) -> memory.count(-bytes));
             }
         });
     }
@@ -137,7 +136,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
             kept = !discards && ready.add(chunk);
         }
         if (!kept) {
-            count(-chunk.textBytes());
+            memory.count(-chunk.textBytes());
         }
         deliver();
     }
@@ -154,7 +153,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
             first = ready.poll();
         }
         if (first != null) {
-            count(-first.textBytes());
+            memory.count(-first.textBytes());
             waiting.complete(Optional.of(first.chunk()));
         } else if (end.isCompletedExceptionally() || discards) {
             waiting.completeExceptionally(end.isCompletedExceptionally() ? end.exceptionNow() : CsvSource.stopped());
@@ -163,10 +162,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
         }
     }
 
-    private void count(long bytes) {
-        queuedBytes.addAndGet(bytes);
-        memory.count(0, bytes);
-    }
+    
 
     private RuntimeException locate(Throwable failure, long line) {
         Throwable cause = AlmanacException.unwrap(failure);

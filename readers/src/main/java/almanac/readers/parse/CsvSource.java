@@ -99,12 +99,12 @@ final class CsvSource implements RowParser.Source {
         Header top = requireNonNull(header);
         RowReader.Columns columns = new RowReader.Columns(top, Places.of(top.names(), schema, layout));
         ChunkQueue<T> pipeline =
-                new ChunkQueue<>(memory, FileFormat.CSV, part, columns.header().firstRowLine());
+                new ChunkQueue<>(memory, body::rank, FileFormat.CSV, part, columns.header().firstRowLine());
         ChunkParser.TextRows reader = (text, length) -> new RowReader(columns, text, length);
         RowsPhase rows = new RowsPhase(
                 new RecordCutter(columns.header()),
                 pipeline,
-                chunk -> pipeline.add(chunk, reader, handlers, small ? Runnable::run : lanes.bulk));
+                chunk -> pipeline.add(chunk, reader, handlers, small ? Runnable::run : lanes.bulk.at(body::rank)));
         failOnClose(pipeline.end());
         pipeline.end().whenComplete((_, failure) -> {
             if (failure != null) {
@@ -164,7 +164,7 @@ final class CsvSource implements RowParser.Source {
 
     private void step(Phase phase) {
         CompletableFuture<Void> room =
-                phase instanceof RowsPhase rows && !small ? memory.awaitRoom(rows.pipeline.queuedBytes()) : null;
+                phase instanceof RowsPhase rows && !small ? rows.pipeline.awaitRoom() : null;
         if (room != null) {
             await(phase, room, _ -> step(phase));
             return;
@@ -217,7 +217,7 @@ final class CsvSource implements RowParser.Source {
     }
 
     private Executor lane() {
-        return small ? lanes.quick : lanes.reading;
+        return small ? lanes.quick : lanes.reading.at(body::rank);
     }
 
     private Throwable locate(Throwable failure) {
@@ -330,7 +330,7 @@ final class CsvSource implements RowParser.Source {
         }
 
         private void count() {
-            memory.count(cutter.heldBytes() - countedBytes, 0);
+            memory.countGathered(cutter.heldBytes() - countedBytes);
             countedBytes = cutter.heldBytes();
         }
     }

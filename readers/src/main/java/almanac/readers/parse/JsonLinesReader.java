@@ -61,8 +61,8 @@ final class JsonLinesReader implements ThreadedSource.Reader {
         for (boolean more = true; more; ) {
             while (wholeBytes < source.memory.gatherBytes() && (more = gather())) {}
             boolean isSmall = source.input.bytes() <= TextMemory.SMALL_UPLOAD_BYTES;
-            Executor lane = isSmall ? source.lanes.quick : source.lanes.bulk;
-            source.memory.count(-wholeBytes, 0);
+            Executor lane = isSmall ? source.lanes.quick : source.bulk;
+            source.memory.countGathered(-wholeBytes);
             queue.add(List.copyOf(wholeLines), (text, length) -> new JsonRows(places, text, length), handlers, lane);
             wholeLines.clear();
             wholeBytes = 0;
@@ -75,7 +75,7 @@ final class JsonLinesReader implements ThreadedSource.Reader {
 
     @Override
     public void close() {
-        source.memory.count(-wholeBytes - lastBytes, 0);
+        source.memory.countGathered(-wholeBytes - lastBytes);
     }
 
     /** Takes in some more text, or returns false at the end or at a line that is too long. */
@@ -84,7 +84,7 @@ final class JsonLinesReader implements ThreadedSource.Reader {
             return false;
         }
         Slice text = source.nextText();
-        source.memory.count(text.length(), 0);
+        source.memory.countGathered(text.length());
         int cut = text.to();
         while (cut > text.from() && !source.input.ended() && text.array()[cut - 1] != '\n') {
             cut--;

@@ -15,12 +15,12 @@ final class Lanes implements AutoCloseable {
     /** All the work of small uploads. */
     final ExecutorService quick;
     /** The serial part of each large upload: unzipping and cutting. */
-    final ExecutorService reading;
+    final RankedLane reading;
     /** Parsing, comparing and packing. */
-    final ExecutorService bulk;
+    final RankedLane bulk;
 
     final Hashers hashers;
-    private final ThreadPoolExecutor hashing;
+    private final List<ExecutorService> pools;
 
     final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
 
@@ -29,18 +29,21 @@ final class Lanes implements AutoCloseable {
     Lanes(int threads, Function<String, ThreadFactory> yielding) {
         this.threads = threads;
         quick = pool(named("quick"), Math.max(2, threads / 4));
-        reading = pool(named("reading"), threads);
-        bulk = pool(yielding.apply("parse-bulk"), threads);
-        hashing = pool(yielding.apply("parse-hash"), threads);
+        ExecutorService readers = pool(named("reading"), threads);
+reading = new RankedLane(readers);
+        ExecutorService parsers = pool(yielding.apply("parse-bulk"), threads);
+bulk = new RankedLane(parsers);
+        ThreadPoolExecutor hashing = pool(yielding.apply("parse-hash"), threads);
         hashing.setRejectedExecutionHandler((task, _) -> task.run());
         hashers = new Hashers(hashing, threads);
-        timer.setRemoveOnCancelPolicy(true);
+        pools = List.of(quick, readers, parsers, hashing);
+timer.setRemoveOnCancelPolicy(true);
     }
 
     @Override
     public void close() {
         timer.shutdownNow();
-        List.of(quick, reading, bulk, hashing).forEach(ExecutorService::shutdown);
+        pools.forEach(ExecutorService::shutdown);
     }
 
     private static ThreadPoolExecutor pool(ThreadFactory factory, int threads) {

@@ -44,7 +44,7 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
         CompletableFuture<Source> file =
                 openAsWritten(body, dialect, part, quotaBytes, new Digester(DigestKind.PIECES, lanes.hashers));
         return RangeSource.isNeededFor(dialect.layout())
-                ? file.thenApply(source -> new RangeSource(source, dialect, part, lanes, memory))
+                ? file.thenApply(source -> new RangeSource(source, dialect, part, lanes.bulk.at(body::rank), memory))
                 : file;
     }
 

@@ -142,7 +142,7 @@ final class ParquetReader implements ThreadedSource.Reader {
             lane = rows.likelyBytes() <= TextMemory.SMALL_UPLOAD_BYTES
                             && requireNonNull(footer).groups().size() == 1
                     ? source.lanes.quick
-                    : source.lanes.bulk;
+                    : source.bulk;
         }
 
         /** Only a file's first group in memory waits for it, so that no two files wait for each other. */
@@ -169,7 +169,7 @@ final class ParquetReader implements ThreadedSource.Reader {
                 decodeAnother();
             }
             queue.add(chunk.bytes(), CompletableFuture.completedFuture(chunk.parsed()));
-            if (lane.equals(source.lanes.bulk) || !chunk.isLast()) {
+            if (lane.equals(source.bulk) || !chunk.isLast()) {
                 source.awaitRoom(queue);
             }
             return chunk.bytes();

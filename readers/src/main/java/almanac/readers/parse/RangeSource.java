@@ -1,5 +1,6 @@
 package almanac.readers.parse;
 
+import java.util.concurrent.Executor;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser;
 import almanac.format.bytes.Encoder;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
  * A file of any format whose ranges of addresses are not written as prefixes. One row may become hundreds, so its chunks are
  * kept as they were written, and a chunk of {@link RangeRows} is made only when it is asked for.
  */
-record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory)
+record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, Executor lane, TextMemory memory)
         implements RowParser.Source {
     static boolean isNeededFor(CsvLayout layout) {
         return layout.statesRanges() && !CsvLayout.NO_RANGE_END.equals(layout.rangeEnd());
@@ -34,7 +35,7 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         RangeRows rows = new RangeRows(schema, dialect, part, memory.chunkBytes());
-        return new Expanding<>(file.read(rows.asWritten(), Keeping::new), rows, handlers, lanes);
+        return new Expanding<>(file.read(rows.asWritten(), Keeping::new), rows, handlers, lane);
     }
 
     @Override
@@ -48,12 +49,12 @@ record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, L
     }
 
     private record Expanding<T>(
-            RowParser.Reading<byte[]> written, RangeRows rows, Supplier<RowParser.Handler<T>> handlers, Lanes lanes)
+            RowParser.Reading<byte[]> written, RangeRows rows, Supplier<RowParser.Handler<T>> handlers, Executor lane)
             implements RowParser.Reading<T> {
         @Override
         public CompletableFuture<Optional<RowParser.Chunk<T>>> next() {
             if (rows.hasMore()) {
-                return CompletableFuture.supplyAsync(() -> Optional.of(expand()), lanes.bulk);
+                return CompletableFuture.supplyAsync(() -> Optional.of(expand()), lane);
             }
             return written.next().thenCompose(chunk -> {
                 chunk.ifPresent(rows::take);

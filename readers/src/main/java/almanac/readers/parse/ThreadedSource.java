@@ -1,5 +1,6 @@
 package almanac.readers.parse;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
@@ -43,6 +44,7 @@ final class ThreadedSource implements RowParser.Source {
 
     final TextMemory memory;
     final Lanes lanes;
+final Executor bulk;
     final TextInput input;
     private final Digester digester;
 
@@ -68,6 +70,7 @@ final class ThreadedSource implements RowParser.Source {
         this.layout = dialect.layout();
         this.part = part;
         this.lanes = lanes;
+this.bulk = lanes.bulk.at(body::rank);
         this.memory = memory;
         input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
     }
@@ -90,7 +93,7 @@ final class ThreadedSource implements RowParser.Source {
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         Places places = Places.of(header, schema, layout);
-        ChunkQueue<T> queue = new ChunkQueue<>(memory, format, part, 1);
+        ChunkQueue<T> queue = new ChunkQueue<>(memory, body::rank, format, part, 1);
         open.whenComplete((_, _) -> queue.discardRest());
         run(queue.end(), () -> {
             try {
@@ -146,7 +149,7 @@ final class ThreadedSource implements RowParser.Source {
     }
 
     void awaitRoom(ChunkQueue<?> queue) {
-        for (CompletableFuture<Void> room; (room = memory.awaitRoom(queue.queuedBytes())) != null; ) {
+        for (CompletableFuture<Void> room; (room = queue.awaitRoom()) != null; ) {
             await(room);
         }
     }
