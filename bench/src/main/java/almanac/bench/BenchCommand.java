@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             KeysBenchmark.class,
             EditsBenchmark.class,
             StormBenchmark.class,
+            MidnightBenchmark.class,
             FailoverBenchmark.class,
             RestartBenchmark.class,
             CapacityBenchmark.class,

@@ -13,6 +13,7 @@ import almanac.client.UploadResult;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,12 +26,14 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.Writer;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One upload of a file on disk, in one request or in parts. Without TLS the kernel sends the bytes. */
@@ -119,7 +122,7 @@ final class BulkUpload {
                         "--json",
                         "--quiet",
                         "--dir=" + cluster.folder(),
-                        "--url=" + cluster.with(Role.BUILD).getFirst().url())
+                        "--url=" + entries(cluster).stream().map(URI::toString).collect(Collectors.joining(",")))
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
         command.environment().remove("ALMANAC_CLI_JAVA_OPTIONS");
         command.environment().put("ALMANAC_TOKEN", cluster.adminToken());
@@ -127,10 +130,8 @@ final class BulkUpload {
     }
 
     Reply withClient(ClusterConfig cluster, String idempotencyKey, FileFormat format) throws IOException {
-        Almanac client = Almanac.connect(
-                List.of(cluster.with(Role.BUILD).getFirst().url()),
-                cluster.adminToken(),
-                Trust.in(cluster, ClientOptions.DEFAULT));
+        Almanac client =
+                Almanac.connect(entries(cluster), cluster.adminToken(), Trust.in(cluster, ClientOptions.DEFAULT));
         Csv file = Csv.of(path).reportingTo(_ -> lastByteNanos = System.nanoTime());
         try {
             UploadResult result = client.table(csv.dataset().name(csv.table()))
@@ -143,6 +144,10 @@ final class BulkUpload {
         } catch (AlmanacClientException e) {
             throw new BenchException("the upload failed: " + e.getMessage(), e);
         }
+    }
+
+    private static List<URI> entries(ClusterConfig cluster) {
+        return cluster.with(Role.BUILD).stream().map(NodeConfig::url).toList();
     }
 
     private Reply replyOf(Process sender) throws IOException, InterruptedException {

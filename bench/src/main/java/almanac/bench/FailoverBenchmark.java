@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -72,6 +74,14 @@ final class FailoverBenchmark extends UnderLoad {
             description = "The least time between a node's being ready and the next fault. Default: ${DEFAULT-VALUE}.")
     int settleSeconds = 5;
 
+    @Option(
+            names = "--during-replace",
+            description =
+                    "Strike a third of the way into a replace, and time that too. It is sent by the Java client, or with --cli.")
+    boolean duringReplace;
+
+    private double unharmedSeconds;
+    private double worstSlowdown = Double.NaN;
     private final Map<String, Double> longestWaits = new LinkedHashMap<>();
     private @Nullable LocalCluster nodes;
 
@@ -90,6 +100,10 @@ final class FailoverBenchmark extends UnderLoad {
                 cluster.stores >= 3 && cluster.committers >= 2 && cluster.builders >= 2 && cluster.serving >= 2,
                 "each role needs a stand-in: at least 3 store nodes, and 2 of the others");
         require(load.copies != 1 && load.edits > 0, "this needs edits, and more than one copy of each table");
+        require(
+                !duringReplace || !(data.curl || data.parts > 0 || data.paceSeconds > 0),
+                "--during-replace sends with the Java client, or with --cli");
+        data.client |= duringReplace && !data.cli;
         return super.plan();
     }
 
@@ -105,8 +119,21 @@ final class FailoverBenchmark extends UnderLoad {
     }
 
     @Override
+    void prepare(Run run, Report report) throws IOException, InterruptedException {
+        if (duringReplace) {
+            run.writeHotFile(1);
+        }
+    }
+
+    @Override
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {
         HttpNodes control = run.nodes(run.loops.create("status"), Role.BUILD, "status");
+        if (duringReplace) {
+            // The first is slow, in processes that are new.
+            run.replaceHotTable();
+            unharmedSeconds = run.replaceHotTable().live();
+            report.line("no fault", "replaced in %.2f s", unharmedSeconds);
+        }
         report.line("no fault", "longest wait %.2f s", timings.takeLongestEditSeconds());
         for (Fault fault : faults) {
             for (Victim victim : victims) {
@@ -118,10 +145,22 @@ final class FailoverBenchmark extends UnderLoad {
     private void strike(Fault fault, Victim victim, String id, Run run, Timings timings, Report report)
             throws IOException, InterruptedException {
         LocalCluster local = requireNonNull(nodes);
+        FutureTask<Run.Replace> replacing = new FutureTask<>(run::replaceHotTable);
+        if (duringReplace) {
+            Thread.ofPlatform().name("bench-replace").daemon().start(replacing);
+            Thread.sleep(Duration.ofMillis((long) (unharmedSeconds * 1000 / 3)));
+        }
         // As the client library does, lookups go to the other copies meanwhile.
         run.placement.avoid(id);
         signal(id, fault == Fault.kill ? "KILL" : "STOP");
         Thread.sleep(Duration.ofSeconds(outageSeconds));
+        if (duringReplace) {
+            double seconds = resultOf(replacing).live();
+            worstSlowdown = Double.isNaN(worstSlowdown)
+                    ? seconds / unharmedSeconds
+                    : Math.max(worstSlowdown, seconds / unharmedSeconds);
+            report.line(fault.name(), "%-8s %-9s replaced in %.2f s", victim, id, seconds);
+        }
         double away = timings.takeLongestEditSeconds();
 
         long returnNanos = System.nanoTime();
@@ -143,6 +182,14 @@ final class FailoverBenchmark extends UnderLoad {
                 back,
                 readySeconds);
         report.errors("meanwhile", run.model.findings);
+    }
+
+    private static Run.Replace resultOf(FutureTask<Run.Replace> replacing) throws InterruptedException {
+        try {
+            return replacing.get();
+        } catch (ExecutionException e) {
+            throw BenchException.from(e.getCause() == null ? e : e.getCause());
+        }
     }
 
     /** Goes on until edits are quick again, so that a backlog counts against the fault that made it. */
@@ -201,6 +248,7 @@ final class FailoverBenchmark extends UnderLoad {
                 longest,
                 TARGET_SECONDS);
         longestWaits.forEach((fault, seconds) -> report.figure(fault + "_seconds", seconds));
+        report.figure("worst_replace_slowdown", worstSlowdown);
         report.figure("longest_edit_wait_seconds", longest);
     }
 }

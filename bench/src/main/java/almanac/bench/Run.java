@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 final class Run {
     static final String WRITTEN = "almanac_disk_written_bytes_total";
 
+    private static final int MOST_ROWS_IN_MEMORY = 1_000_000;
     private static final int CONCURRENCY = 256;
     private static final int VERIFIED_KEYS_PER_LOOKUP = 500;
     private static final int SAMPLE_OF_OTHER_TABLES = 5;
@@ -110,15 +111,23 @@ final class Run {
 
     /** Makes all tables from their first files, and waits until they are live. With 0 copies the cluster chooses. */
     void createTables(int copies) throws IOException, InterruptedException {
-        Parallel.forEach(dataset.tableCount() - 1, data.setUpUploads, number -> {
+        int large = dataset.shape().replacedRows() > MOST_ROWS_IN_MEMORY
+                ? dataset.shape().replacedTables()
+                : 1;
+        Parallel.forEach(dataset.tableCount() - large, data.setUpUploads, number -> {
             int table = dataset.tableCount() - 1 - number;
             upload(table, new CsvFile(dataset, table, 0).bytes());
         });
+        for (int table = 1; table < large; table++) {
+            writeFile(table, 0, Runtime.getRuntime().availableProcessors());
+            uploadFile(table, 0);
+            Files.delete(fileOf(table, 0));
+        }
         if (data.shards > 0) {
             shardHotTable(copies);
         }
         writeHotFile(0);
-        uploadHotTable(0);
+        uploadFile(Dataset.HOT, 0);
         if (copies > 0) {
             String setting = "{\"copies\":" + copies + "}";
             Parallel.forEach(
@@ -158,16 +167,20 @@ final class Run {
     }
 
     void writeHotFile(int file, int threads) throws IOException, InterruptedException {
-        CsvFile csv = new CsvFile(dataset, Dataset.HOT, file);
+        writeFile(Dataset.HOT, file, threads);
+    }
+
+    void writeFile(int table, int file, int threads) throws IOException, InterruptedException {
+        CsvFile csv = new CsvFile(dataset, table, file);
         if (data.format == FileFormat.CSV) {
-            csv.write(hotFile(file), threads);
+            csv.write(fileOf(table, file), threads);
         } else {
-            Conversions.write(csv, data.format, hotFile(file), threads);
+            Conversions.write(csv, data.format, fileOf(table, file), threads);
         }
     }
 
     void deleteHotFile(int file) throws IOException {
-        Files.delete(hotFile(file));
+        Files.delete(fileOf(Dataset.HOT, file));
     }
 
     /** Uploads the hot table's next file, which must have been written, and waits until every copy answers from it. */
@@ -175,7 +188,7 @@ final class Run {
         boolean isNew = model.table(Dataset.HOT).latest() == 0;
         Metrics.Sample stores = metrics.of(Role.STORE);
         Usage.Cpu before = usage.cpu();
-        Uploaded uploaded = uploadHotTable(data.paceSeconds);
+        Uploaded uploaded = uploadFile(Dataset.HOT, data.paceSeconds);
         long acknowledgedNanos = System.nanoTime();
         if (isNew) {
             placement.refresh(1);
@@ -196,12 +209,19 @@ final class Run {
 
     private record Uploaded(BulkUpload upload, JsonNode reply) {}
 
-    private Uploaded uploadHotTable(int paceSeconds) throws IOException, InterruptedException {
-        TableModel table = model.table(Dataset.HOT);
-        CsvFile csv = new CsvFile(dataset, Dataset.HOT, table.nextFile());
+    /** The same for any of the replaced tables, without the figures. */
+    void replace(int table) throws IOException, InterruptedException {
+        awaitLive(
+                table,
+                uploadFile(table, data.paceSeconds).reply().path("version").asLong());
+    }
+
+    private Uploaded uploadFile(int number, int paceSeconds) throws IOException, InterruptedException {
+        TableModel table = model.table(number);
+        CsvFile csv = new CsvFile(dataset, number, table.nextFile());
         String key = UUID.randomUUID().toString();
         table.uploadOpened();
-        BulkUpload upload = new BulkUpload(csv, hotFile(csv.file()), senders, model.findings, paceSeconds);
+        BulkUpload upload = new BulkUpload(csv, fileOf(number, csv.file()), senders, model.findings, paceSeconds);
         Reply reply;
         if (data.curl) {
             reply = upload.withCurl(cluster, key);
@@ -212,7 +232,7 @@ final class Run {
         } else {
             reply = data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
         }
-        return new Uploaded(upload, committed(Dataset.HOT, reply));
+        return new Uploaded(upload, committed(number, reply));
     }
 
     /** Uploads the table's next file from memory, and returns its version. */
@@ -308,7 +328,7 @@ final class Run {
         });
     }
 
-    private Path hotFile(int file) {
-        return csvFolder.resolve(file + ".csv");
+    private Path fileOf(int table, int file) {
+        return csvFolder.resolve(table + "-" + file + ".csv");
     }
 }

@@ -35,6 +35,15 @@ class ReplaceBenchmarkTest {
         assertThat(Double.parseDouble(fetched)).as(output).isBetween(0.5, 30.0);
     }
 
+    @Test
+    void midnightChecksItsLargeAndSmallUploads(@TempDir Path dir) {
+        String output = run(
+                "midnight --seed 1 --rows 20k --large 3 --rate 10 --before 1 --tenants 5 --tables 40 --serving 1 --builders 1 --edits 50 --hot-edits 20 --keys 2k --sample 2k --warm-up 0 --window 1",
+                dir);
+        assertThat(output).contains("3 tables of 20,000 rows, live after", " 0 wrong or lost");
+        assertThat(output.lines()).last().asString().startsWith("midnight_live_seconds=");
+    }
+
     private static String run(String options, Path dir) {
         StringWriter output = new StringWriter();
 

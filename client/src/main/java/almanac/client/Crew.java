@@ -1,11 +1,9 @@
 package almanac.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ final class Crew {
 
     private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-/** One attempt at a part. */
+    /** One attempt at a part. */
     final class Turn {
         final HttpNode builder;
         private final long bytes;
@@ -137,7 +135,7 @@ final class Crew {
 
     private boolean isAble(HttpNode builder) {
         Long slowAt = slowAtNanos.get(builder);
-return !builder.isSuspect() && (slowAt == null || System.nanoTime() - slowAt > SHUNNED_NANOS);
+        return !builder.isSuspect() && (slowAt == null || System.nanoTime() - slowAt > SHUNNED_NANOS);
     }
 
     private long partsAt(HttpNode builder) {

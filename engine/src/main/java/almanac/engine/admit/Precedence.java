@@ -45,7 +45,7 @@ public final class Precedence {
         /** Once so much of it has been read. The lowest goes first. Any thread. */
         public long rank(long ownBytes) {
             long multiple = (earlierBytes + ownBytes) * Math.max(1, tenant.uploads) / FIRST_CLASS_BYTES;
-            long sizeClass = (Long.SIZE - Long.numberOfLeadingZeros(multiple) + 1) / 2;
+            long sizeClass = (Long.SIZE - Long.numberOfLeadingZeros(multiple) + 1L) / 2;
             return sizeClass << TIME_BITS | openedMillis;
         }
 

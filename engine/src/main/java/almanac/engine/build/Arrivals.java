@@ -25,7 +25,7 @@ public final class Arrivals implements AutoCloseable {
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
     private long bytes;
-private long textBytes;
+    private long textBytes;
     private long lookedMillis = Long.MIN_VALUE / 2;
     private @Nullable Schema packedSchema;
     private SoftReference<@Nullable Packing> packing = new SoftReference<>(null);
@@ -69,10 +69,16 @@ private long textBytes;
     }
 
     /** About how much the saved parts had as they were sent. */
-public long textBytes() { return textBytes; }
+    public long textBytes() {
+        return textBytes;
+    }
 
-public void note(int number, Part part) { bytes = bytesBeside(number) + part.recordBytes();
-if (bytesByPart.put(number, part.recordBytes()) == null && part.parsed() != null) { textBytes += part.parsed().received().totals().bytes(); } }
+    public void note(int number, Part part) {
+        bytes = bytesBeside(number) + part.recordBytes();
+        if (bytesByPart.put(number, part.recordBytes()) == null && part.parsed() != null) {
+            textBytes += part.parsed().received().totals().bytes();
+        }
+    }
 
     /** Files that were not saved stay in memory until the upload ends, so later uploads must find that room taken. */
     public void hold(Outbox outbox, List<FileRef> files) {

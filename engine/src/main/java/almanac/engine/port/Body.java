@@ -30,9 +30,11 @@ public interface Body {
     default void unzipped(int bytes) {}
 
     /** Where files compete for the parser, the one with the lowest rank goes first. It may change. Any thread. */
-default long rank() { return 0; }
+    default long rank() {
+        return 0;
+    }
 
-static Body of(byte[] file) {
+    static Body of(byte[] file) {
         Iterator<byte[]> pieces = List.of(file).iterator();
         return () -> CompletableFuture.completedFuture(pieces.hasNext() ? pieces.next() : new byte[0]);
     }

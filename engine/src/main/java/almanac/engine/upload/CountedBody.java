@@ -1,6 +1,5 @@
 package almanac.engine.upload;
 
-import org.jspecify.annotations.Nullable;
 import almanac.engine.admit.Precedence;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
@@ -12,6 +11,7 @@ import almanac.engine.protocol.Upload;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes what has been read of a body. A refusal rests on no other bytes, so they tell a retry from a mended file even if
@@ -23,10 +23,10 @@ final class CountedBody implements Body {
     private final CRC32C crc = new CRC32C();
     private long length;
 
-/** The same, for those who must not wait while a piece is summed. */
-private volatile long readBytes;
+    /** The same, for those who must not wait while a piece is summed. */
+    private volatile long readBytes;
 
-private volatile Precedence.@Nullable Place place;
+    private volatile Precedence.@Nullable Place place;
     private Rest rest = Rest.UNREAD;
     private boolean isTaken;
     private CompletableFuture<byte[]> lastRead = CompletableFuture.completedFuture(new byte[0]);
@@ -67,12 +67,18 @@ private volatile Precedence.@Nullable Place place;
     }
 
     @Override
-public long rank() { Precedence.Place taken = place; return taken == null ? 0 : taken.rank(readBytes); }
+    public long rank() {
+        Precedence.Place taken = place;
+        return taken == null ? 0 : taken.rank(readBytes);
+    }
 
-/** The caller closes it. */
-Precedence.Place take(Precedence.Place inLine) { place = inLine; return inLine; }
+    /** The caller closes it. */
+    Precedence.Place take(Precedence.Place inLine) {
+        place = inLine;
+        return inLine;
+    }
 
-synchronized BytesRead soFar() {
+    synchronized BytesRead soFar() {
         return new BytesRead(length, crc.getValue(), rest);
     }
 
@@ -151,7 +157,7 @@ synchronized BytesRead soFar() {
     private synchronized void count(byte[] piece, int bytes) {
         crc.update(piece, 0, bytes);
         length += bytes;
-readBytes = length;
+        readBytes = length;
         rest = piece.length == 0 ? Rest.NONE : Rest.UNREAD;
     }
 

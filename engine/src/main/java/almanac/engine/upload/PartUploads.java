@@ -187,12 +187,14 @@ public final class PartUploads {
         Table current = checkedTable(record);
         log.checkRoom(table);
         ObjectWriter objects = ObjectWriter.atRandom(node, id);
-Arrivals arrivals = log.arrivals(record);
-arrivals.noteSaved(node, id);
-        try (Precedence.Place _ = body.take(log.placeOf(upload, arrivals.textBytes())); Intake intake = new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {
+        Arrivals arrivals = log.arrivals(record);
+        arrivals.noteSaved(node, id);
+        try (Precedence.Place _ = body.take(log.placeOf(upload, arrivals.textBytes()));
+                Intake intake =
+                        new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {
             boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(upload), number);
-            
+
             Received received;
             try {
                 received = log.receiver(record, objects)

@@ -1,10 +1,10 @@
 package almanac.engine.upload;
 
-import almanac.engine.admit.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.Precedence;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.Likeness;
@@ -63,7 +63,7 @@ public final class UploadLog {
     private final Map<Long, Arrivals> arrivals = new HashMap<>();
     private final Budget budget;
     private final History history;
-private final Precedence precedence = new Precedence();
+    private final Precedence precedence = new Precedence();
 
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
 
@@ -144,9 +144,11 @@ private final Precedence precedence = new Precedence();
         return writes;
     }
 
-    Precedence.Place placeOf(Upload upload, long earlierBytes) { return precedence.enter(upload.table().tenant(), upload.id(), upload.openedMillis(), earlierBytes); }
+    Precedence.Place placeOf(Upload upload, long earlierBytes) {
+        return precedence.enter(upload.table().tenant(), upload.id(), upload.openedMillis(), earlierBytes);
+    }
 
-/** Null if the tenant's share has no room for another upload. */
+    /** Null if the tenant's share has no room for another upload. */
     @Nullable
     Charge trySlot(String tenant) {
         Charge charge = budget.open(tenant);

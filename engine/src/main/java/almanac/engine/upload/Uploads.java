@@ -1,9 +1,9 @@
 package almanac.engine.upload;
 
-import almanac.engine.admit.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.NodeLimit;
+import almanac.engine.admit.Precedence;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
@@ -81,7 +81,9 @@ public final class Uploads {
         Upload draft = draft(table, caller, options, encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
         Outcome.Ended end;
-        try (Precedence.Place _ = counted.take(log.placeOf(draft, 0)); Intake intake = new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
+        try (Precedence.Place _ = counted.take(log.placeOf(draft, 0));
+                Intake intake =
+                        new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             end = attempt(draft, small, workflow -> {
                 try {

@@ -22,7 +22,9 @@ class PrecedenceTest {
     @Test
     void tenantGainsNothingByManyUploads() {
         Precedence.Place lone = precedence.enter("bolt", 0, 2000, 100 * MIB);
-        List<Precedence.Place> many = LongStream.rangeClosed(1, 40).mapToObj(id -> precedence.enter("acme", id, 1000, 10 * MIB)).toList();
+        List<Precedence.Place> many = LongStream.rangeClosed(1, 40)
+                .mapToObj(id -> precedence.enter("acme", id, 1000, 10 * MIB))
+                .toList();
         assertThat(many.getFirst().rank(0)).isGreaterThan(lone.rank(0));
         many.subList(1, many.size()).forEach(Precedence.Place::close);
         assertThat(many.getFirst().rank(0)).isLessThan(lone.rank(0));

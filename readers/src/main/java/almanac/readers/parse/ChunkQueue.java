@@ -1,6 +1,5 @@
 package almanac.readers.parse;
 
-import java.util.function.LongSupplier;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.RowParser;
@@ -14,8 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,6 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     private final FileFormat format;
     private final int part;
     private final long firstLine;
-    
 
     /** The line on which the next chunk starts, once those before it are ready. */
     private CompletableFuture<Long> nextLine;
@@ -45,7 +43,8 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     private @Nullable CompletableFuture<Optional<RowParser.Chunk<T>>> taker;
     private volatile boolean discards;
 
-    ChunkQueue(TextMemory memory, LongSupplier rank, FileFormat format, int part, long firstLine) { this.memory = memory.open(rank);
+    ChunkQueue(TextMemory memory, LongSupplier rank, FileFormat format, int part, long firstLine) {
+        this.memory = memory.open(rank);
         this.format = format;
         this.part = part;
         this.firstLine = firstLine;
@@ -86,7 +85,10 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     }
 
     /** See {@link TextMemory.Share#awaitRoom}. */
-@Nullable CompletableFuture<Void> awaitRoom() { return memory.awaitRoom(); }
+    @Nullable
+    CompletableFuture<Void> awaitRoom() {
+        return memory.awaitRoom();
+    }
 
     void add(List<Slice> text, ChunkParser.TextRows rows, Supplier<RowParser.Handler<T>> handlers, Executor lane) {
         if (!text.isEmpty()) {
@@ -161,8 +163,6 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
             waiting.complete(Optional.empty());
         }
     }
-
-    
 
     private RuntimeException locate(Throwable failure, long line) {
         Throwable cause = AlmanacException.unwrap(failure);

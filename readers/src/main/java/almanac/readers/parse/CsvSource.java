@@ -98,8 +98,8 @@ final class CsvSource implements RowParser.Source {
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         Header top = requireNonNull(header);
         RowReader.Columns columns = new RowReader.Columns(top, Places.of(top.names(), schema, layout));
-        ChunkQueue<T> pipeline =
-                new ChunkQueue<>(memory, body::rank, FileFormat.CSV, part, columns.header().firstRowLine());
+        ChunkQueue<T> pipeline = new ChunkQueue<>(
+                memory, body::rank, FileFormat.CSV, part, columns.header().firstRowLine());
         ChunkParser.TextRows reader = (text, length) -> new RowReader(columns, text, length);
         RowsPhase rows = new RowsPhase(
                 new RecordCutter(columns.header()),
@@ -163,8 +163,7 @@ final class CsvSource implements RowParser.Source {
     }
 
     private void step(Phase phase) {
-        CompletableFuture<Void> room =
-                phase instanceof RowsPhase rows && !small ? rows.pipeline.awaitRoom() : null;
+        CompletableFuture<Void> room = phase instanceof RowsPhase rows && !small ? rows.pipeline.awaitRoom() : null;
         if (room != null) {
             await(phase, room, _ -> step(phase));
             return;

@@ -30,14 +30,14 @@ final class Lanes implements AutoCloseable {
         this.threads = threads;
         quick = pool(named("quick"), Math.max(2, threads / 4));
         ExecutorService readers = pool(named("reading"), threads);
-reading = new RankedLane(readers);
+        reading = new RankedLane(readers);
         ExecutorService parsers = pool(yielding.apply("parse-bulk"), threads);
-bulk = new RankedLane(parsers);
+        bulk = new RankedLane(parsers);
         ThreadPoolExecutor hashing = pool(yielding.apply("parse-hash"), threads);
         hashing.setRejectedExecutionHandler((task, _) -> task.run());
         hashers = new Hashers(hashing, threads);
         pools = List.of(quick, readers, parsers, hashing);
-timer.setRemoveOnCancelPolicy(true);
+        timer.setRemoveOnCancelPolicy(true);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package almanac.readers.parse;
 
-import java.util.concurrent.Executor;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser;
 import almanac.format.bytes.Encoder;
@@ -10,6 +9,7 @@ import almanac.format.keyed.Records;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**

@@ -15,7 +15,8 @@ final class RankedLane {
     private record Waiting(long rank, long number, Runnable task) {}
 
     private final Executor threads;
-    private final NavigableSet<Waiting> byRank = new TreeSet<>(Comparator.comparingLong(Waiting::rank).thenComparingLong(Waiting::number));
+    private final NavigableSet<Waiting> byRank =
+            new TreeSet<>(Comparator.comparingLong(Waiting::rank).thenComparingLong(Waiting::number));
     private final SequencedSet<Waiting> byAge = new LinkedHashSet<>();
     private long added;
     private long taken;

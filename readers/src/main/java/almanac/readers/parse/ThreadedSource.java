@@ -1,6 +1,5 @@
 package almanac.readers.parse;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
@@ -19,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -44,7 +44,7 @@ final class ThreadedSource implements RowParser.Source {
 
     final TextMemory memory;
     final Lanes lanes;
-final Executor bulk;
+    final Executor bulk;
     final TextInput input;
     private final Digester digester;
 
@@ -70,7 +70,7 @@ final Executor bulk;
         this.layout = dialect.layout();
         this.part = part;
         this.lanes = lanes;
-this.bulk = lanes.bulk.at(body::rank);
+        this.bulk = lanes.bulk.at(body::rank);
         this.memory = memory;
         input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
     }

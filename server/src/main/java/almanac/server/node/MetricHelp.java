@@ -17,6 +17,7 @@ public final class MetricHelp {
             entry("resident_bytes", "All resident memory"),
             entry("mapped_bytes", "Size of the table files that the node maps"),
             entry("disk_written_bytes_total", "Written to disks since the start, by the kernel's count"),
+            entry("cpu_seconds_total", "Processor time since the start"),
             entry("fetched_bytes_total", "Read of objects from the store or from other copies, as they travelled"),
             entry("identity_refusing", "1 if the node has met a wrong disk, cluster.json or release"),
             entry("background_failing", "Pieces of background work that keep failing now"),

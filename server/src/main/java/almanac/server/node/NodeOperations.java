@@ -51,6 +51,17 @@ final class NodeOperations implements Operations {
         FunctionCounter.builder("almanac_disk_written_bytes", this, _ -> ProcessFigures.writtenBytes())
                 .description(MetricHelp.of("disk_written_bytes_total"))
                 .register(registry);
+        FunctionCounter.builder(
+                        "almanac_cpu_seconds",
+                        this,
+                        _ -> ProcessHandle.current()
+                                        .info()
+                                        .totalCpuDuration()
+                                        .orElseThrow()
+                                        .toMillis()
+                                / 1e3)
+                .description(MetricHelp.of("cpu_seconds_total"))
+                .register(registry);
         Gauge.builder("almanac_resident_bytes", ProcessFigures::residentBytes)
                 .description(MetricHelp.of("resident_bytes"))
                 .register(registry);
