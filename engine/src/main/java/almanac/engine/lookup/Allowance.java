@@ -8,7 +8,6 @@ import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
-import almanac.format.cells.Schema;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +31,7 @@ public final class Allowance {
     final Set<TableName> outOfReach = new HashSet<>();
 
     /** The columns that have been paid for. */
-    private final Map<TableName, Schema> schemas = new ConcurrentHashMap<>();
+    private final Map<TableName, KnownColumns> columns = new ConcurrentHashMap<>();
 
     private final Line heavy;
     private final Line roomy;
@@ -55,14 +54,19 @@ public final class Allowance {
      * columns, which are paid for once. Any thread.
      */
     public Answer keep(TableName table, Answer answer, LongConsumer pay) {
-        Schema known = schemas.get(table);
-        if (known != null && known.equals(answer.schema())) {
+        KnownColumns known = columns.get(table);
+        if (known != null && known.schema.equals(answer.schema())) {
             pay.accept(answer.rowsBytes());
-            return answer.withSchema(known);
+            return answer.withSchema(known.schema);
         }
         pay.accept(answer.bytes());
-        schemas.put(table, answer.schema());
+        columns.put(table, new KnownColumns(answer.schema()));
         return answer;
+    }
+
+    @Nullable
+    KnownColumns columnsOf(TableName table) {
+        return columns.get(table);
     }
 
     <T> T alone(Supplier<T> heavyLookup) {

@@ -49,6 +49,8 @@ final class OtherCopies {
     /** The holders that can't load their copies, since the store has lost files. */
     private final Set<String> damaged = ConcurrentHashMap.newKeySet();
 
+    private volatile @Nullable KnownColumns known;
+
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
         this.node = node;
         this.lookup = lookup;
@@ -71,10 +73,15 @@ final class OtherCopies {
         List<String> inOrder = new ArrayList<>(holders);
         long lastWaitMillis = Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS);
         Relayed.Reply reply = light(inOrder, room, lastWaitMillis, endMillis);
-        if (reply != null
-                && reply.answer() == null
-                && room < Limits.LIGHT_BYTES
-                && lookup.keys().count() <= Lookups.LIGHT_KEYS) {
+        if (lacksRoom(reply) && room < Limits.LIGHT_BYTES) {
+            reply = allowance.roomy(() -> roomy(inOrder, lastWaitMillis));
+        }
+        if (lacksRoom(reply) && known == null) {
+            // It may be the columns that don't fit. Then the first of a batch fetches them, and the others are light.
+            Answer first = allowance.alone(() -> allowance.columnsOf(lookup.table()) == null ? heavy(inOrder) : null);
+            if (first != null || allowance.columnsOf(lookup.table()) == null) {
+                return first;
+            }
             reply = allowance.roomy(() -> roomy(inOrder, lastWaitMillis));
         }
         if (reply == null) {
@@ -89,13 +96,17 @@ final class OtherCopies {
         }
         Answer light = reply.answer();
         if (light != null) {
-            return allowance.keep(lookup.table(), light, charge::force);
+            return keep(light);
         }
-        return allowance.alone(() -> inOrder.stream()
-                .map(this::heavy)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null));
+        return allowance.alone(() -> heavy(inOrder));
+    }
+
+    private boolean lacksRoom(Relayed.@Nullable Reply reply) {
+        return reply != null && reply.answer() == null && lookup.keys().count() <= Lookups.LIGHT_KEYS;
+    }
+
+    private @Nullable Answer heavy(List<String> holders) {
+        return holders.stream().map(this::heavy).filter(Objects::nonNull).findFirst().orElse(null);
     }
 
     /** The second try, which may have waited long for its turn. */
@@ -115,6 +126,7 @@ final class OtherCopies {
     /** Moves the copy that replied to the front. Null if none did. */
     private Relayed.@Nullable Reply light(List<String> holders, int room, long waitEndMillis, long endMillis) {
         charge.awaitInTurn(room);
+        recallColumns();
         try {
             Map.Entry<String, Relayed.Reply> first = race(holders, room, waitEndMillis, endMillis);
             if (first == null) {
@@ -188,7 +200,7 @@ final class OtherCopies {
             Answer answer = reply.answer();
             if (answer != null) {
                 allowance.measured(reply.neededBytes());
-                return allowance.keep(lookup.table(), answer, charge::force);
+                return keep(answer);
             }
             if (reply.neededBytes() > SlicedLookup.MAX_BYTES) {
                 allowance.measured(reply.neededBytes());
@@ -200,6 +212,7 @@ final class OtherCopies {
     private Relayed.@Nullable Reply heavy(String holder, int room) {
         long bytes = (long) room + Parcels.TRANSIT_BYTES;
         charge.awaitInTurn(bytes);
+        recallColumns();
         try {
             Relayed.Reply reply = HeavyCalls.callOrPassOn(node.members(), holder, relayed(0, room), HEAVY_CALL_MILLIS);
             if (reply == null || reply.parcel() == null) {
@@ -213,8 +226,25 @@ final class OtherCopies {
         }
     }
 
+    /** Notes which columns the copies are told of, until their reply has come. */
+    private void recallColumns() {
+        known = allowance.columnsOf(lookup.table());
+    }
+
+    private Answer keep(Answer sent) {
+        KnownColumns columns = known;
+        return allowance.keep(lookup.table(), columns == null ? sent : columns.restore(sent), charge::force);
+    }
+
     private Relayed relayed(long waitMillis, int room) {
+        KnownColumns columns = known;
         return new Relayed(
-                lookup.table(), tenantGeneration, lookup.keys(), lookup.minVersion(), Math.max(0, waitMillis), room);
+                lookup.table(),
+                tenantGeneration,
+                lookup.keys(),
+                lookup.minVersion(),
+                Math.max(0, waitMillis),
+                room,
+                columns == null ? KnownColumns.NONE : columns.digest());
     }
 }

@@ -146,6 +146,7 @@ final class OwnCopies {
                 Answer light = awaitLight(
                         lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes(), charge);
                 refuseFormerTenant(lookup);
+                light = light == null ? null : KnownColumns.without(lookup.knownColumns(), light);
                 // The columns' names travel with the rows, and need room too.
                 return new Relayed.Reply(
                         light == null || light.namesBytes() > lookup.mostBytes() ? null : light, 0, null, charge);
@@ -159,6 +160,7 @@ final class OwnCopies {
                 return bytes <= lookup.mostBytes();
             });
             refuseFormerTenant(lookup);
+            heavy = heavy == null ? null : KnownColumns.without(lookup.knownColumns(), heavy);
             if (heavy == null || needed[0] <= Parcels.PIECE_BYTES) {
                 return new Relayed.Reply(heavy, needed[0], null, charge);
             }

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * A lookup that is sent to a copy, by a node that has room for {@code mostBytes} of rows.
  *
  * @param tenantGeneration that of the tenant's record on the asking node, which checked the token
+ * @param knownColumns see {@link KnownColumns}
  */
 @JsonTypeName("lookup")
 public record Relayed(
-        TableName table, long tenantGeneration, Keys keys, long minVersion, long waitMillis, int mostBytes)
+        TableName table, long tenantGeneration, Keys keys, long minVersion, long waitMillis, int mostBytes, long knownColumns)
         implements Call<Relayed.Reply>, Weighed {
     /**
      * @param answer null if the rows are more than the asking node has room for

@@ -7,6 +7,10 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import almanac.engine.lookup.Allowance;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
 import almanac.engine.copy.AwaitedVersions;
 import almanac.engine.core.Caller;
@@ -40,6 +44,34 @@ class TimelyLookupsTest {
             assertThat(lookUp(scene, loading, TABLE, version, 2000).rows().cells(0))
                     .containsExactly("2");
             assertThat(scene.cluster.world.nowMillis() - start).isLessThan(100);
+        });
+    }
+
+    @Test
+    void batchThatIsForwardedFetchesLongColumnNamesOnce() {
+        Scene.largeForADay(scene -> {
+            List<String> columns = IntStream.range(0, 300).mapToObj(column -> column + "x".repeat(1000)).toList();
+            scene.replace("", String.join(",", columns), "k0" + ",1".repeat(columns.size() - 1));
+            scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
+            long start = scene.cluster.world.nowMillis();
+
+            List<Answer> answers = scene.outside.await(scene.committer().serve(engine -> {
+                try (Charge charge = engine.budget().open(TABLE.tenant())) {
+                    Allowance allowance = new Allowance(engine.node().scheduler(), charge);
+                    List<CompletableFuture<Answer>> asked = Stream.generate(
+                                    () -> engine.lookups().submit(lookup, () -> allowance))
+                            .limit(300)
+                            .toList();
+                    return asked.stream().map(engine.node()::await).toList();
+                }
+            }));
+
+            assertThat(answers).allSatisfy(answer -> {
+                assertThat(answer.schema().columns().equals(columns)).isTrue();
+                assertThat(answer.rows().found(0)).isTrue();
+            });
+            assertThat(scene.cluster.world.nowMillis() - start).isLessThan(50);
         });
     }
 

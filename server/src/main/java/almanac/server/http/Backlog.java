@@ -60,6 +60,7 @@ final class Backlog extends ChannelDuplexHandler {
     private boolean isRemoved;
     private boolean awaitsCheck;
     private boolean ofNode;
+    private boolean isHttp1;
     private volatile boolean stranger = true;
 
     Backlog(Channel channel, Budget budget, long idleMillis) {
@@ -88,6 +89,11 @@ final class Backlog extends ChannelDuplexHandler {
     /** Whether no request on it has had a valid token. Any thread. */
     boolean isStranger() {
         return stranger;
+    }
+
+    /** No connection is upgraded, so this spares each read a search of the pipeline. */
+    void speaksHttp1() {
+        isHttp1 = true;
     }
 
     boolean isOfNode() {
@@ -185,7 +191,7 @@ final class Backlog extends ChannelDuplexHandler {
     }
 
     private @Nullable Http2Connection http2() {
-        Http2ConnectionHandler handler = http2 == null ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
+        Http2ConnectionHandler handler = http2 == null && !isHttp1 ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
         if (handler != null) {
             http2 = handler.connection();
             http2.addListener(new Http2ConnectionAdapter() {

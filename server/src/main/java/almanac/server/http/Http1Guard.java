@@ -131,6 +131,7 @@ final class Http1Guard extends ChannelDuplexHandler {
         if (pipeline.get("httpEncoder") == null) {
             idleCheck.cancel(false);
         } else {
+            backlog.speaksHttp1();
             pipeline.addAfter("httpEncoder", null, this);
         }
     }

@@ -88,6 +88,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private long flushedNanos = System.nanoTime() - FLUSH_NANOS;
     private boolean reading = true;
+    private boolean hasTls;
     private boolean ending;
     private boolean ended;
     private boolean inputEnded;
@@ -107,7 +108,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         turn.metrics.connections.incrementAndGet();
-        if (context.pipeline().get(SslHandler.class) == null) {
+        hasTls = context.pipeline().get(SslHandler.class) != null;
+        if (!hasTls) {
             channel.config().setRecvByteBufAllocator(turn.inbox);
         }
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
@@ -147,7 +149,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Vert.x's handler has read nothing, so it needn't be told. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (HalfClosableTls.hasInputEnded(channel)) {
+        if (hasTls && HalfClosableTls.hasInputEnded(channel)) {
             endInput();
         }
     }

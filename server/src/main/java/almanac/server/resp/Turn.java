@@ -1,5 +1,8 @@
 package almanac.server.resp;
 
+import almanac.engine.core.TableName;
+import java.util.HashSet;
+import java.util.Set;
 import almanac.engine.Engine;
 import almanac.engine.lookup.Lookups;
 import almanac.server.http.Failures;
@@ -28,6 +31,8 @@ final class Turn {
 
     static final int GATHERED_BYTES = 32 << 10;
 
+    private record Asked(RespConnection asker, @Nullable TableName table) {}
+
     /** Empty between turns. During one, a connection calls {@link #lendWriterTo} before it writes. */
     final RespWriter out = new RespWriter();
 
@@ -44,6 +49,9 @@ final class Turn {
     private final Deque<RespConnection> line = new ArrayDeque<>();
     private List<RespConnection> due = new ArrayList<>();
     private List<RespConnection> running = new ArrayList<>();
+    /** While the gathered reads are answered, the tables in which a connection has had to look again. */
+    private Set<Asked> lookedAnew = new HashSet<>();
+
     private @Nullable RespConnection writing;
     private boolean isComing;
     private long startNanos;
@@ -88,18 +96,36 @@ final class Turn {
         if (!gathered.commands.isEmpty()) {
             gathered.probe(lookups);
             long nowNanos = System.nanoTime();
-            // A connection's reads lie together. Once one has looked anew, what was found for the next may be older.
-            RespConnection lookedAnew = null;
             for (Read read : gathered.commands) {
                 RespConnection asker = read.asker();
-                boolean isInOrder = asker.isKeepingUp() && asker.openReads.isEmpty() && !asker.equals(lookedAnew);
-                if (!isInOrder || !gathered.isSettled(read) || !answerWhole(read, nowNanos)) {
-                    lookedAnew = asker;
-                    asker.runAlone(gathered.only(read, lookups));
+                if (!asker.isKeepingUp() || !mayBeAnswered(read) || !answerWhole(read, nowNanos)) {
+                    Reads alone = gathered.only(read, lookups);
+                    alone.parts.forEach(part -> lookedAnew.add(new Asked(asker, part.table.name)));
+                    asker.runAlone(alone);
                 }
+            }
+            if (!lookedAnew.isEmpty()) {
+                lookedAnew = new HashSet<>();
             }
         }
         gathered.clear();
+    }
+
+    /** Whether what was found for it is there, and no older than what its connection's earlier reads of those tables find. */
+    private boolean mayBeAnswered(Read read) {
+        RespConnection asker = read.asker();
+        boolean mayBeOlder = !asker.openReads.isEmpty() || !lookedAnew.isEmpty();
+        for (int key = read.firstKey(), end = Reads.endOfParts(read); key < end; key++) {
+            Reads.Part part = gathered.partOf(key);
+            TableName table = part.table.name;
+            if (!part.isSettled()
+                    || (mayBeOlder
+                            && table != null
+                            && (asker.openReads.has(table) || lookedAnew.contains(new Asked(asker, table))))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** False, with nothing written, if the reply has more than a slice. */
