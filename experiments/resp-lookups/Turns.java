@@ -26,12 +26,15 @@ void main(String[] args) throws Exception {
         for (String name : args[2].split(",")) {
             Map<Side, List<Double>> times = new LinkedHashMap<>();
             Map<Side, Rounds> rounds = new HashMap<>();
+            sides.forEach(side -> times.put(side, new ArrayList<>()));
+            sides.forEach(side -> rounds.put(side, new Rounds(side, styles.get(side.name.endsWith("5%") ? "missing" : name), shape, csv, lines, columns)));
             for (int run = -Integer.getInteger("warm", 2); run < Integer.getInteger("runs", 5); run++) {
-                for (Side side : sides) {
-                    Rounds asked = rounds.computeIfAbsent(side, _ -> new Rounds(side, styles.get(name), shape, csv, lines, columns));
-                    long before = cpu(side), keys = drive(side, asked);
-                    if (run >= 0) times.computeIfAbsent(side, _ -> new ArrayList<>()).add((double) (cpu(side) - before) / keys);
-                }
+                boolean counts = run >= 0;
+                // Together, and held to one core, the sides meet the same noise of a busy machine.
+                (Boolean.getBoolean("together") ? sides.parallelStream() : sides.stream()).forEach(side -> {
+                    long before = cpu(side), keys = drive(side, rounds.get(side));
+                    if (counts) times.get(side).add((double) (cpu(side) - before) / keys);
+                });
             }
             System.out.printf("%-7s %-8s", shape, name);
             times.forEach((side, all) -> {
@@ -61,7 +64,7 @@ static class Rounds {
                 boolean missing = !stock && random.nextInt(100) < style.missingPercent;
                 out.append('*').append(style.batch + (stock ? 1 : 3)).append("\r\n");
                 if (stock) bulk(out, style.batch == 1 ? "GET" : "MGET");
-                else List.of("LOOKUP", "bench/" + (missing ? "none" + random.nextInt(30_000) : shape), "0").forEach(word -> bulk(out, word));
+                else List.of("LOOKUP", "bench/" + (missing ? "none" + random.nextInt(Integer.getInteger("names", 30_000)) : shape), "0").forEach(word -> bulk(out, word));
                 for (int key = 0; key < style.batch; key++) {
                     int from = lines[random.nextInt(lines.length)], to = from;
                     while (csv[to] != ',') to++;
@@ -121,8 +124,17 @@ long drive(Side side, Rounds rounds) {
     }).sum();
 }
 
+/** Without the compilers, which a short run leaves no time to finish. */
 long cpu(Side side) {
-    return ProcessHandle.of(side.pid).orElseThrow().info().totalCpuDuration().orElseThrow().toNanos();
+    long nanos = 0;
+    for (File task : new File("/proc/" + side.pid + "/task").listFiles()) {
+        try {
+            if (!text(task + "/comm").contains("Compiler")) nanos += Long.parseLong(text(task + "/schedstat").split(" ")[0]);
+        } catch (IOException ended) {
+            // Its time is lost.
+        }
+    }
+    return nanos;
 }
 
 String text(String file) throws IOException {

@@ -106,7 +106,11 @@ final class OtherCopies {
     }
 
     private @Nullable Answer heavy(List<String> holders) {
-        return holders.stream().map(this::heavy).filter(Objects::nonNull).findFirst().orElse(null);
+        return holders.stream()
+                .map(this::heavy)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** The second try, which may have waited long for its turn. */

@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeName("lookup")
 public record Relayed(
-        TableName table, long tenantGeneration, Keys keys, long minVersion, long waitMillis, int mostBytes, long knownColumns)
+        TableName table,
+        long tenantGeneration,
+        Keys keys,
+        long minVersion,
+        long waitMillis,
+        int mostBytes,
+        long knownColumns)
         implements Call<Relayed.Reply>, Weighed {
     /**
      * @param answer null if the rows are more than the asking node has room for

@@ -7,9 +7,6 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import almanac.engine.lookup.Allowance;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
 import almanac.engine.copy.AwaitedVersions;
@@ -18,6 +15,7 @@ import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
+import almanac.engine.lookup.Allowance;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
@@ -27,6 +25,8 @@ import almanac.format.cells.Keys;
 import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What is asked of a table while some of its copies are loading, behind or gone. */
@@ -50,7 +50,9 @@ class TimelyLookupsTest {
     @Test
     void batchThatIsForwardedFetchesLongColumnNamesOnce() {
         Scene.largeForADay(scene -> {
-            List<String> columns = IntStream.range(0, 300).mapToObj(column -> column + "x".repeat(1000)).toList();
+            List<String> columns = IntStream.range(0, 300)
+                    .mapToObj(column -> column + "x".repeat(1000))
+                    .toList();
             scene.replace("", String.join(",", columns), "k0" + ",1".repeat(columns.size() - 1));
             scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
             Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);

@@ -191,7 +191,8 @@ final class Backlog extends ChannelDuplexHandler {
     }
 
     private @Nullable Http2Connection http2() {
-        Http2ConnectionHandler handler = http2 == null && !isHttp1 ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
+        Http2ConnectionHandler handler =
+                http2 == null && !isHttp1 ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
         if (handler != null) {
             http2 = handler.connection();
             http2.addListener(new Http2ConnectionAdapter() {

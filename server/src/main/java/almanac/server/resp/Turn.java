@@ -1,9 +1,7 @@
 package almanac.server.resp;
 
-import almanac.engine.core.TableName;
-import java.util.HashSet;
-import java.util.Set;
 import almanac.engine.Engine;
+import almanac.engine.core.TableName;
 import almanac.engine.lookup.Lookups;
 import almanac.server.http.Failures;
 import almanac.server.resp.Reads.Read;
@@ -11,7 +9,9 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
