@@ -45,6 +45,8 @@ public sealed interface Request {
 
     record Copies(int copies) implements Request {}
 
+    record Shards(int shards, int copies) implements Request {}
+
     record Settle(int hours) implements Request {}
 
     record Lookup(List<String> keys, long minVersion, Route route) implements Request {}

@@ -37,6 +37,10 @@ import java.util.stream.IntStream;
 /** Uses a few tables of a new tenant until it is told to finish. The seed fixes its choices, but not their timing. */
 public final class Workload implements AutoCloseable {
     private static final long LATE_LANDING_MICROS = 15_000_000;
+
+    /** Seldom, since the next file is then stored whole, and not as a difference. */
+    private static final int RESHARD_MILLIS = 60_000;
+
     private static final Duration HOLD_PATIENCE = Duration.ofMinutes(1);
 
     private final Supplier<Cluster> cluster;
@@ -108,7 +112,12 @@ public final class Workload implements AutoCloseable {
             Uploader uploader = new Uploader(session, writes, listings, commits::release);
             tables.add(new Clients(session, writes, reader, listings, uploader));
         }
-        forEachTable((table, random) -> table.uploader().fill(random));
+        forEachTable((table, random) -> {
+            table.uploader().fill(random);
+            if (table.session().profile.stages()) {
+                Session.until(Call::settled, _ -> setShards(table.session(), random, 8));
+            }
+        });
         startLoad();
     }
 
@@ -176,6 +185,9 @@ public final class Workload implements AutoCloseable {
             every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
             every(500, 2, random -> reader.info(random, Step.READ));
             every(2000, 1, random -> Tokens.use(table.session(), random, revokedToken, new Request.Revoked(0)));
+            if (profile.stages()) {
+                every(RESHARD_MILLIS, 1, random -> setShards(table.session(), random, 1 << random.nextInt(5)));
+            }
             if (profile.moves()) {
                 every(3000, 1, random -> setCopies(table.session(), random));
             }
@@ -252,6 +264,20 @@ public final class Workload implements AutoCloseable {
                     call -> call.settled() && !call.reply().path("stale").asBoolean(false),
                     _ -> reader.lookup(node, Step.FINAL, lookup));
         }
+    }
+
+    /** With fewer copies than there are serving nodes, so that each lacks some shards. One node may still be lost. */
+    private static Call setShards(Session session, RandomGenerator random, int shards) {
+        int copies = Math.clamp(session.cluster().withRole("serve").size() - 2L, 2, 3);
+        Message message = Message.of("PATCH", session.path(), Map.of("shards", shards, "copies", copies))
+                .with("Authorization", "Bearer " + session.cluster().adminToken());
+        return session.call(
+                session.anyNode(random),
+                "",
+                Step.READ,
+                new Request.Shards(shards, copies),
+                message,
+                Duration.ofSeconds(3));
     }
 
     private void setCopies(Session session, RandomGenerator random) {

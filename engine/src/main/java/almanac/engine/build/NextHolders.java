@@ -75,13 +75,19 @@ public record NextHolders(Node node, TableName table) {
         Sharding next = was;
         long shardBytes = Math.max(1, bytes / count);
         Map<String, Long> free = new HashMap<>();
-        capacities.forEach((id, capacity) -> free.put(id, full.contains(id) ? 0 : capacity.freeBytes()));
+        // A node that gets another shard loads all of its shards anew.
+        capacities.forEach((id, capacity) -> free.put(
+                id,
+                full.contains(id)
+                        ? 0
+                        : capacity.freeBytes() - shardBytes * was.shardsOf(id).size()));
         for (int shard = 0; shard < count; shard++) {
             List<String> holders = new ArrayList<>(was.holdersOf(shard));
             List<String> sound = new ArrayList<>(holders);
             if (!sound.removeAll(full)) {
                 continue;
             }
+            sound.removeIf(id -> !node.members().isLive(id));
             while (sound.size() < placement.copies()) {
                 String taker = capacities.keySet().stream()
                         .filter(id -> !holders.contains(id) && free.getOrDefault(id, 0L) >= shardBytes)

@@ -2,10 +2,12 @@ package almanac.engine.build;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.cluster.Call;
 import almanac.engine.copy.StagedFiles.Index;
 import almanac.engine.copy.StagedFiles.Stage;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
 import almanac.engine.task.Signal;
 import almanac.engine.task.Tasks;
@@ -13,6 +15,7 @@ import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
+import almanac.format.snapshot.FileLayer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -50,6 +54,7 @@ public final class Staging {
     private long seed;
     private final List<FileRef> offered = new ArrayList<>();
     private final Map<String, CompletableFuture<Boolean>> indexing = new LinkedHashMap<>();
+    private final Set<String> full = ConcurrentHashMap.newKeySet();
     private long offeredBytes;
     private long offeredCopyBytes;
 
@@ -102,23 +107,29 @@ public final class Staging {
             await();
         }
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
-        Map<String, StripeSet> asked = new HashMap<>();
-        for (String holder : node.holders().sharding(table, set.shards()).holders()) {
-            StripeSet stripes = node.holders().stripesOf(table, holder, set.shards());
-            asked.put(holder, stripes);
-            indexing.put(
-                    holder,
-                    node.calls()
-                            .send(holder, new Index(table, guard, seed, set, stripes), 3_600_000)
-                            .exceptionally(_ -> false));
-        }
         long startMillis = node.nowMillis();
-        awaitIndexes(() -> asked.entrySet().stream()
-                .filter(holder -> requireNonNull(indexing.get(holder.getKey())).getNow(false))
-                .map(Map.Entry::getValue)
-                .reduce(StripeSet.NONE, StripeSet::union)
-                .isAll());
+        Map<String, StripeSet> asked = new HashMap<>();
+        do {
+            for (String holder : node.holders().sharding(table, set.shards()).holders()) {
+                StripeSet stripes = node.holders().stripesOf(table, holder, set.shards());
+                if (!stripes.equals(asked.put(holder, stripes))) {
+                    indexing.put(holder, send(holder, new Index(table, guard, seed, set, stripes), true));
+                }
+            }
+            awaitIndexes(() -> asked.entrySet().stream()
+                    .filter(holder ->
+                            requireNonNull(indexing.get(holder.getKey())).getNow(false))
+                    .map(Map.Entry::getValue)
+                    .reduce(StripeSet.NONE, StripeSet::union)
+                    .isAll());
+        } while (findRoom(FileLayer.of(set)));
         indexDeadline = Math.min(indexDeadline, node.nowMillis() + STALL_MILLIS + 2 * (node.nowMillis() - startMillis));
+    }
+
+    /** Gives the file other holders beside those that had no room for it, and says whether it did. Throws 507 if it fits nowhere. */
+    public boolean findRoom(FileLayer file) {
+        return !full.isEmpty()
+                && new NextHolders(node, table).replace(Set.copyOf(full), file.shards(), file.copyBytes());
     }
 
     public void add(List<FileRef> files) {
@@ -188,17 +199,26 @@ public final class Staging {
                     file.isRowFile() ? node.holders().stripesOf(table, fetch.holder(), shards) : StripeSet.ALL;
             CompletableFuture<Boolean> reply = stripes.isEmpty()
                     ? CompletableFuture.completedFuture(false)
-                    : node.calls()
-                            .send(
-                                    fetch.holder(),
-                                    new Stage(table, guard, seed, file, stripes, fetch.route()),
-                                    3_600_000);
+                    // Whether row files fit is settled with their index, when their size and shards are known.
+                    : send(
+                            fetch.holder(),
+                            new Stage(table, guard, seed, file, stripes, fetch.route()),
+                            !file.isRowFile());
             node.scheduler().start("stage", () -> {
-                boolean arrived = node.await(reply.exceptionally(_ -> false));
+                boolean arrived = node.await(reply);
                 spread.ended(fetch, arrived, node.nowMillis());
                 dispatch();
                 ended.raise();
             });
         }
+    }
+
+    private CompletableFuture<Boolean> send(String holder, Call<Boolean> call, boolean provesFull) {
+        return node.calls().send(holder, call, 3_600_000).exceptionally(failure -> {
+            if (provesFull && MappedFiles.isFull(failure)) {
+                full.add(holder);
+            }
+            return false;
+        });
     }
 }

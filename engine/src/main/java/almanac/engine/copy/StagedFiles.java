@@ -157,7 +157,12 @@ public final class StagedFiles {
         }
         Held held = heldFor(index.table(), index.guard());
         if (held.outgrewDisk) {
-            return false;
+            // Room may have come free since, or this node's part may have turned out smaller.
+            await(
+                    held,
+                    files.requireRoomFor(
+                            List.of(), index.stripes().partOf(index.set().copyBytes())));
+            held.outgrewDisk = false;
         }
         held.sets.add(index);
         await(

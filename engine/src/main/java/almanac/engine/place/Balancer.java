@@ -57,6 +57,7 @@ public final class Balancer {
     private final Node node;
     private final Cleaner cleaner;
     private final Map<String, Long> downSinceMillis = new HashMap<>();
+    private final Map<String, Long> waitingSinceMillis = new HashMap<>();
     private final Map<String, Long> peaks = new HashMap<>();
     /** Those of the last plan, if it was empty. */
     private @Nullable Grounds settledOn;
@@ -146,6 +147,7 @@ public final class Balancer {
                     TABLES_PER_ROUND);
         });
         plan.keySet().forEach(piece -> due.add(TableMoves.tableOf(piece)));
+        waitingSinceMillis.keySet().retainAll(due);
         settledOn = due.isEmpty() ? grounds : null;
         List<String> tables = List.copyOf(due);
         Tasks.forEach(
@@ -170,7 +172,9 @@ public final class Balancer {
         Progress progress = new Progress(table, before.count());
         for (int shard = 0; shard < before.count(); shard++) {
             List<String> staying = after.holdersOf(shard);
-            if (losesACopy(before.holdersOf(shard), staying) && !progress.haveCaughtUp(staying, shard)) {
+            if (losesACopy(before.holdersOf(shard), staying)
+                    && (waitsForUpload(table, before.holdersOf(shard), grounds)
+                            || !progress.haveCaughtUp(staying, shard))) {
                 after = after.with(shard, before.holdersOf(shard));
             }
         }
@@ -181,6 +185,19 @@ public final class Balancer {
         if (!next.equals(was)) {
             node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, next));
         }
+    }
+
+    /**
+     * A holder that seems spare may have been added for a file that the others have no room for. An upload can stay open for a
+     * day, so it gets only as long as a lost node does.
+     */
+    private boolean waitsForUpload(TableName table, List<String> holders, Grounds grounds) {
+        if (!grounds.usable().containsAll(holders) || !mayGetAFile(table)) {
+            waitingSinceMillis.remove(table.toString());
+            return false;
+        }
+        long sinceMillis = waitingSinceMillis.computeIfAbsent(table.toString(), _ -> node.nowMillis());
+        return node.nowMillis() - sinceMillis < node.settings().lostNodeMillis();
     }
 
     /** Holders may have been chosen for it. */

@@ -225,6 +225,7 @@ final class UploadWorkflow {
         Stream.concat(work.replacement().carried().stream(), work.rebased().edits().stream())
                 .forEach(run -> staging.add(run.files()));
         staging.await();
+        var _ = staging.findRoom(work.replacement().file());
     }
 
     /** With the merges so far in its file, which may then turn out to be the table's. */

@@ -135,7 +135,7 @@ class ShardedFileTest {
         });
     }
 
-    private static void setShards(Scene scene, int shards, int copies) {
+    static void setShards(Scene scene, int shards, int copies) {
         scene.call(engine -> engine.tables()
                 .configure(
                         TABLE, new Caller("", "shards-" + shards), copies, shards, null, EditPolicy.UNSET, List.of()));

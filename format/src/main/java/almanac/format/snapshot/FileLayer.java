@@ -66,6 +66,11 @@ public record FileLayer(
         return keyed.bytes() + rowSet.bytes() + Run.bytes(differences);
     }
 
+    /** The same with its rows packed, as they are on a copy's disk. */
+    public long copyBytes() {
+        return bytes() - rowSet.bytes() + (rowSet.isEmpty() ? 0 : rowSet.copyBytes());
+    }
+
     /** The bytes of its files that are not stored yet. */
     public long inlineBytes() {
         return files().stream()

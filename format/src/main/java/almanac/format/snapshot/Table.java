@@ -7,7 +7,6 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
-import almanac.format.rows.RowSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -71,8 +70,7 @@ public record Table(Snapshot snapshot, Base base) {
 
     /** The same with its rows packed, as they are on a copy's disk. */
     public long copyBytes() {
-        RowSet rows = base.file().rowSet();
-        return bytes() - rows.bytes() + (rows.isEmpty() ? 0 : rows.copyBytes());
+        return base.file().copyBytes() + Run.bytes(snapshot.edits());
     }
 
     /** Every file that its snapshot or its base names. */
