@@ -8,14 +8,17 @@ import almanac.engine.port.Body;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A request's body as the engine reads it: in large pieces, and not much faster than it asks. State is the loop's. */
+/**
+ * A request's body as the engine reads it: in large pieces, and not much faster than it asks. State is the loop's, but a reader
+ * takes large pieces that are ready itself.
+ */
 final class StreamedBody implements Body {
     /** With its header, such an array fills whole regions of the heap. */
     private static final int MAX_PIECE_BYTES = (4 << 20) - 64;
@@ -34,15 +37,17 @@ final class StreamedBody implements Body {
 
     private final Exchange exchange;
     private final StreamCharge charge;
-    private final Deque<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
+    private final Deque<CompletableFuture<byte[]>> ready = new ConcurrentLinkedDeque<>();
+    private final Wakeups wakeups;
     private final long timer;
     private final @Nullable CompletableFuture<Body> whole;
-    private int pieceBytes = FIRST_PIECE_BYTES;
+    private long bytesToCome;
+    private volatile int pieceBytes = FIRST_PIECE_BYTES;
     private Piece piece = new Piece();
     private @Nullable LentChunks lent;
     private boolean asked;
     private boolean ended;
-    private @Nullable AlmanacException failure;
+    private volatile @Nullable AlmanacException failure;
     private @Nullable CompletableFuture<byte[]> reader;
     private long waitedMillis;
 
@@ -52,7 +57,8 @@ final class StreamedBody implements Body {
         this.charge = new StreamCharge(
                 exchange.charge(),
                 Math.max(0, LEAST_HELD_BYTES - exchange.charge().bytes()));
-        long bytesToCome = exchange.contentLength();
+        wakeups = new Wakeups(exchange.request);
+        bytesToCome = exchange.contentLength();
         Limits.checkUpload(/* rows= */ 0, bytesToCome);
         timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
         exchange.onReply(() -> fail(cut()));
@@ -76,16 +82,19 @@ final class StreamedBody implements Body {
 
     @Override
     public CompletableFuture<byte[]> next() {
+        // A turn of the loop for each piece would leave it idle half of the time.
+        CompletableFuture<byte[]> taken = pieceBytes > FIRST_PIECE_BYTES ? ready.poll() : null;
+        if (taken != null && failure == null) {
+            exchange.context.runOnContext(_ -> readOn());
+            return taken;
+        }
         CompletableFuture<byte[]> next = new CompletableFuture<>();
         exchange.context.runOnContext(_ -> {
             asked = true;
             reader = next;
             waitedMillis = 0;
             deliver();
-            if (failure == null && !ended && ready.size() < PIECES_AHEAD) {
-                exchange.inviteBody();
-                exchange.request.resume();
-            }
+            readOn();
         });
         return next;
     }
@@ -102,6 +111,13 @@ final class StreamedBody implements Body {
         return Optional.ofNullable(whole);
     }
 
+    private void readOn() {
+        if (failure == null && !ended && ready.size() < PIECES_AHEAD) {
+            exchange.inviteBody();
+            exchange.request.resume();
+        }
+    }
+
     private void add(Buffer received) {
         failUnlessTokenHolds();
         if (failure != null) {
@@ -113,6 +129,11 @@ final class StreamedBody implements Body {
             takeWhatThereIs();
             widenIfThereIsRoom();
             lent = lent == null ? new LentChunks(exchange.request) : lent;
+            wakeups.makeRare(pieceBytes == MAX_PIECE_BYTES && bytesToCome > MAX_PIECE_BYTES);
+        }
+        bytesToCome -= chunkBytes;
+        if (bytesToCome < 2 * Wakeups.RARE_BYTES) {
+            wakeups.makeRare(false);
         }
         piece.add(chunk);
         if (!charge.pass(chunkBytes)) {
@@ -169,6 +190,7 @@ final class StreamedBody implements Body {
         if (waitedMillis >= exchange.capacity.stallMillis()) {
             fail(stalled(exchange));
         } else if (waitedMillis > 0) {
+            wakeups.makeRare(false);
             takeWhatThereIs();
         }
         waitedMillis += GATHER_MILLIS;
@@ -187,6 +209,7 @@ final class StreamedBody implements Body {
     /** A body that has arrived whole stays readable, so that an upload doesn't depend on its client's waiting. */
     private void fail(AlmanacException cause) {
         exchange.context.owner().cancelTimer(timer);
+        wakeups.makeRare(false);
         if (failure == null && !ended) {
             failure = cause;
             ready.clear();

@@ -73,6 +73,7 @@ final class Handshakes {
     }
 
     private void watch(Channel channel) {
+        WithinMachine.stopPacing(channel);
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             begin(channel);
