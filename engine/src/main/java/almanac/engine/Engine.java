@@ -2,6 +2,7 @@ package almanac.engine;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
+import almanac.engine.build.ShardComparison;
 import almanac.engine.catalog.Draining;
 import almanac.engine.clean.Cleaner;
 import almanac.engine.clean.TenantRemoval;
@@ -179,6 +180,9 @@ public final class Engine {
                 copies.start(node.calls());
             } else {
                 disk.deleteLeftovers();
+            }
+            if (copies != null) {
+                ShardComparison.host(node, copies);
             }
             if (rebaseHost != null) {
                 rebaseHost.start();

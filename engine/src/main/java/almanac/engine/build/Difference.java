@@ -1,7 +1,5 @@
 package almanac.engine.build;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.admit.Workspace;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
@@ -10,8 +8,6 @@ import almanac.engine.protocol.Duplicates;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
-import almanac.format.cells.Keys;
-import almanac.format.cells.Rows;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
@@ -21,13 +17,9 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
-import almanac.format.rows.OpenRows;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
-import almanac.format.view.Overlay;
-import almanac.format.view.RowMatcher;
-import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -37,9 +29,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -49,8 +39,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Difference {
     private static final int AT_ONCE = 32;
-    private static final int LOOKUP_BYTES = 4 << 20;
-    private static final int KEYS_AT_ONCE = 256;
+
     private static final int GONE_AT_ONCE = 32 << 10;
     private static final int SORTED_SLICE_BYTES = 256 << 10;
     private static final byte[] NO_CELLS = new byte[0];
@@ -60,8 +49,7 @@ final class Difference {
     record Result(Run run, FileChanges changes, long rows) {}
 
     private final Node node;
-    private final PreviousFile.Open previous;
-    private final TableView view;
+    private final NumberedFile previous;
     private final Repeats repeats;
     private final boolean hasRemovedRepeats;
     private final RoaringBitmap repeated;
@@ -81,17 +69,11 @@ final class Difference {
     private final LongAdder changed = new LongAdder();
 
     /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. */
-    Difference(
-            Node node,
-            PreviousFile.Open previous,
-            Repeats repeats,
-            Duplicates duplicates,
-            RowSet rows,
-            long spareBytes) {
+    Difference(Node node, NumberedFile previous, Repeats repeats, Duplicates duplicates, RowSet rows, long spareBytes) {
         this.spareBytes = spareBytes;
         this.node = node;
         this.previous = previous;
-        this.view = previous.local().view();
+
         this.repeats = repeats;
         this.hasRemovedRepeats = repeats.removedByMerges() > 0;
         this.repeated = repeats.rows();
@@ -124,8 +106,8 @@ final class Difference {
                 gone,
                 objects,
                 onSaved,
-                (slice, out) ->
-                        gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
+                (slice, out) -> compute(() -> gone.visit(
+                        slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED))));
         Run run = new Run(inserts.inserts(), deletes.deletes(), 0);
         if (isCountSure && run.deletes().rows() != lacking) {
             throw new IllegalStateException(
@@ -143,61 +125,56 @@ final class Difference {
 
     private RecordSorter sorterFor(long bytes) {
         return new RecordSorter(
-                view.hash(),
+                previous.hash(),
                 Slice.bitsToSplit(
                         bytes, Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes())));
     }
 
     private void compare(Slice slice, RunBuffer out) {
-        RowMatcher numbers = view.rows() == null ? null : new RowMatcher(view);
         IntStream.Builder keptRows = IntStream.builder();
         for (Slice part : slice.split(fresh.bits())) {
             List<Key> keys = new ArrayList<>();
             List<byte[]> cells = new ArrayList<>();
-            fresh.visit(part, duplicates::choose, (hash, at) -> {
-                keys.add(new Key(hash, at.key()));
-                cells.add(at.value());
+            int[] unsure = previous.local().compute(() -> {
+                fresh.visit(part, duplicates::choose, (hash, at) -> {
+                    keys.add(new Key(hash, at.key()));
+                    cells.add(at.value());
+                });
+                return unsureAmong(keys);
             });
             boolean[] isUnchanged = new boolean[keys.size()];
-            int[] unsure = unsureAmong(keys);
-            lookUp(view, Arrays.stream(unsure).mapToObj(keys::get).toList(), (before, position) -> {
+            previous.lookUp(Arrays.stream(unsure).mapToObj(keys::get).toList(), (position, before, number) -> {
                 int index = unsure[position];
                 isUnchanged[index] = Arrays.equals(cells.get(index), before);
                 if (before != null) {
-                    keep(
-                            keys.get(index),
-                            numbers == null ? -1 : numbers.rowOf(keys.get(index)),
-                            isUnchanged[index],
-                            keptRows);
+                    keep(keys.get(index), number, isUnchanged[index], keptRows);
                 } else if (hasRemovedRepeats) {
-                    repeats.countAsNew(requireNonNull(numbers).rowOf(keys.get(index)));
+                    repeats.countAsNew(number);
                 }
             });
-            for (int index = 0; index < isUnchanged.length; index++) {
-                if (!isUnchanged[index]) {
-                    out.add(keys.get(index), new Value(Layer.Kind.CHANGED, cells.get(index)));
+            compute(() -> {
+                for (int index = 0; index < isUnchanged.length; index++) {
+                    if (!isUnchanged[index]) {
+                        out.add(keys.get(index), new Value(Layer.Kind.CHANGED, cells.get(index)));
+                    }
                 }
+            });
+        }
+        compute(() -> {
+            RoaringBitmap more =
+                    RoaringBitmap.bitmapOfUnordered(keptRows.build().toArray());
+            synchronized (kept) {
+                kept.or(more);
             }
-        }
-        RoaringBitmap more = RoaringBitmap.bitmapOfUnordered(keptRows.build().toArray());
-        synchronized (kept) {
-            kept.or(more);
-        }
+        });
     }
 
     /** The positions of the keys to look up. Any other is new, or has replaced a row with a number. */
     private int[] unsureAmong(List<Key> keys) {
-        Value[] differences = knowsReplaced ? differencesOf(keys) : null;
+        Value[] differences = knowsReplaced ? previous.differencesOf(keys) : null;
         return IntStream.range(0, keys.size())
                 .filter(index -> differences == null || differences[index] != null)
                 .toArray();
-    }
-
-    private @Nullable Value[] differencesOf(List<Key> keys) {
-        return Overlay.newest(
-                view.layers(),
-                keys.stream().mapToLong(Key::hash).toArray(),
-                index -> keys.get(index).bytes());
     }
 
     /** Counts a key that is among the new rows, and in the previous file too. */
@@ -229,107 +206,108 @@ final class Difference {
         }
     }
 
-    private static void add(List<Key> keys, RecordSorter gone, LongAdder found) {
-        Encoder records = new Encoder();
-        keys.forEach(key -> Records.write(key.bytes(), NO_CELLS, records));
-        gone.addAll(Records.of(records));
+    private void add(List<Key> keys, RecordSorter gone, LongAdder found) {
+        compute(() -> {
+            Encoder records = new Encoder();
+            keys.forEach(key -> Records.write(key.bytes(), NO_CELLS, records));
+            gone.addAll(Records.of(records));
+        });
         found.add(keys.size());
     }
 
     private void goneFromRowFile(int number, Consumer<List<Key>> gone) {
-        OpenRows rows = requireNonNull(view.rows()).all();
-        long first = rows.firstRow(number);
-        long end = rows.firstRow(number + 1);
-        RoaringBitmap others = RoaringBitmap.bitmapOfRange(first, end);
-        others.andNot(repeated.selectRange(first, end));
-        others.andNot(kept.selectRange(first, end));
-        int[] all = others.toArray();
+        long first = previous.file().rowSet().firstRow(number);
+        long end = previous.file().rowSet().firstRow(number + 1);
+        int[] all = node.compute(() -> {
+            RoaringBitmap others = RoaringBitmap.bitmapOfRange(first, end);
+            others.andNot(repeated.selectRange(first, end));
+            others.andNot(kept.selectRange(first, end));
+            return others.toArray();
+        });
         for (int from = 0; from < all.length; from += GONE_AT_ONCE) {
-            gone.accept(standing(rows, Arrays.copyOfRange(all, from, Math.min(all.length, from + GONE_AT_ONCE))));
+            gone.accept(standing(
+                    number,
+                    Arrays.stream(all, from, Math.min(all.length, from + GONE_AT_ONCE))
+                            .mapToLong(Integer::toUnsignedLong)
+                            .toArray()));
         }
     }
 
-    /** The keys of those rows that stand in the previous file. */
-    private List<Key> standing(OpenRows rows, int[] numbers) {
-        List<Key> keys = rows
-                .keysOf(Arrays.stream(numbers)
-                        .mapToLong(Integer::toUnsignedLong)
-                        .toArray())
-                .stream()
-                .map(key -> Key.of(view.hash(), key))
-                .toList();
-        // Only a key that a difference has may have been removed before, or stand in another row.
-        Value[] differences = differencesOf(keys);
-        RowMatcher matcher = new RowMatcher(view);
-        return IntStream.range(0, numbers.length)
-                .filter(index -> differences[index] == null
-                        || (!differences[index].kind().deletes()
-                                && (int) matcher.rowOf(keys.get(index)) == numbers[index]))
-                .mapToObj(keys::get)
-                .toList();
+    /** The keys of those rows of one row file that stand in the previous file. */
+    private List<Key> standing(int rowFile, long[] numbers) {
+        List<Key> keys = previous.keysOf(rowFile, numbers);
+        List<Key> standing = new ArrayList<>();
+        List<Integer> doubtful = new ArrayList<>();
+        compute(() -> {
+            // Only a key that a difference has may have been removed before, or stand in another row.
+            Value[] differences = previous.differencesOf(keys);
+            for (int index = 0; index < differences.length; index++) {
+                if (differences[index] == null) {
+                    standing.add(keys.get(index));
+                } else if (!differences[index].kind().deletes()) {
+                    doubtful.add(index);
+                }
+            }
+        });
+        previous.lookUp(doubtful.stream().map(keys::get).toList(), (position, _, number) -> {
+            if (number == numbers[doubtful.get(position)]) {
+                standing.add(keys.get(doubtful.get(position)));
+            }
+        });
+        return standing;
     }
 
     private List<Key> goneWithoutNumber(Slice slice) {
-        Set<Key> sent = new HashSet<>();
-        Slice around = new Slice(fresh.bits(), slice.index() >>> (slice.bits() - fresh.bits()));
-        fresh.visit(around, duplicates::choose, (hash, at) -> sent.add(new Key(hash, at.key())));
         List<Key> keys = new ArrayList<>();
-        for (MergeCursor at = MergeCursor.of(view.layers(), view.hash(), slice); at.nextRow(); ) {
-            Key key = at.key();
-            if (!sent.contains(key)) {
-                keys.add(key);
+        compute(() -> {
+            Set<Key> sent = new HashSet<>();
+            Slice around = new Slice(fresh.bits(), slice.index() >>> (slice.bits() - fresh.bits()));
+            fresh.visit(around, duplicates::choose, (hash, at) -> sent.add(new Key(hash, at.key())));
+            for (MergeCursor at = MergeCursor.of(previous.layers(), previous.hash(), slice); at.nextRow(); ) {
+                Key key = at.key();
+                if (!sent.contains(key)) {
+                    keys.add(key);
+                }
             }
-        }
+        });
         List<Key> gone = new ArrayList<>();
-        lookUp(view.below(view.layers().size()), keys, (inRowFiles, index) -> {
-            if (inRowFiles == null) {
+        previous.lookUp(keys, (index, _, number) -> {
+            if (number < 0) {
                 gone.add(keys.get(index));
             }
         });
         return gone;
     }
 
-    /** Hands over the cells of each key, or null, with its position. */
-    private static void lookUp(TableView view, List<Key> keys, ObjIntConsumer<byte @Nullable []> each) {
-        for (int next = 0; next < keys.size(); ) {
-            List<Key> some = keys.subList(next, Math.min(keys.size(), next + KEYS_AT_ONCE));
-            Rows rows = view.lookupFirst(
-                    Keys.of(some.size(), index -> some.get(index).bytes()), LOOKUP_BYTES);
-            for (int index = 0; index < rows.count(); index++) {
-                each.accept(rows.stored(index), next++);
-            }
-        }
-    }
-
     private void inParallel(int count, IntConsumer work) {
-        Tasks.forEach(
-                node.scheduler(),
-                count,
-                AT_ONCE,
-                index -> previous.local().compute(() -> {
-                    work.accept(index);
-                    return true;
-                }));
+        Tasks.forEach(node.scheduler(), count, AT_ONCE, work);
     }
 
-    /** The files of a sorter's keys. Each partition is one thread's work. */
+    private void compute(Runnable work) {
+        previous.local().compute(() -> {
+            work.run();
+            return true;
+        });
+    }
+
+    /** The files of a sorter's keys. Each partition is one task's work. */
     private Run runOf(
             RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
         long bytes = keys.bytes();
         int most = node.sizes().runFileBytes();
         int bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
-        RunWriter run = new RunWriter(node, () -> objects, view.hash(), bits)
+        RunWriter run = new RunWriter(node, () -> objects, previous.hash(), bits)
                 .ofDifference(true)
                 .announcing(onSaved);
         Tasks.forEach(
                 node.scheduler(),
                 1 << bits,
                 Workspace.atOnce(spareBytes, Workspace.PARTITION_COPIES * (bytes >> bits), AT_ONCE),
-                partition -> run.add(partition, previous.local().compute(() -> {
+                partition -> {
                     RunBuffer out = new RunBuffer();
                     work.accept(new Slice(bits, partition), out);
-                    return out;
-                })));
+                    run.add(partition, out);
+                });
         return run.finish();
     }
 }

@@ -1,25 +1,20 @@
 package almanac.engine.build;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Upload;
 import almanac.engine.rebase.Replacement;
-import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
-import almanac.format.rows.OpenRows;
 import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import almanac.format.view.StandingRows;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -41,9 +36,10 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
             return null;
         }
         PreviousFile.Open previous = arrivals.previous.openAsOf(table);
-        repeats.allowForMerges(node, table, upload.base(), previous.local());
+        previous.rows().awaitHosts();
+        repeats.allowForMerges(node, table, upload.base(), previous.rows());
         LongFunction<Difference.Result> compare = spareBytes -> new Difference(
-                        node, previous, repeats, upload.options().duplicates(), fresh, spareBytes)
+                        node, previous.rows(), repeats, upload.options().duplicates(), fresh, spareBytes)
                 .write(table.isCountSure(), objects, saved -> {
                     if (upload.plan().stages()) {
                         arrivals.staging.add(List.of(saved));
@@ -61,21 +57,21 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
     public RowSet withRepeated(RowSet fresh, Repeats repeats, RowFileWriter writer) {
         try (writer) {
             Permits adding = new Permits(node.scheduler(), 1);
-            LocalTables.Local local = arrivals.previous.open(table).local();
-            repeats.allowForMerges(node, table, upload.base(), local);
+            NumberedFile previous = arrivals.previous.open(table).rows();
+            repeats.allowForMerges(node, table, upload.base(), previous);
             RoaringBitmap repeated = repeats.rows();
-            OpenRows rows = requireNonNull(local.view().rows()).all();
+            RowSet rows = previous.file().rowSet();
             Packing packing = arrivals.packing(table.schema(), table.hash());
-            Tasks.forEach(node.scheduler(), rows.set().files().size(), FILES_AT_ONCE, index -> {
+            Tasks.forEach(node.scheduler(), rows.files().size(), FILES_AT_ONCE, index -> {
                 if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) {
                     node.workspace()
                             .run(
                                     upload.table().tenant(),
-                                    rows.set().files().get(index).length(),
+                                    2L * rows.files().get(index).length(),
                                     () -> {
-                                        RowFile.Frames copied =
-                                                local.compute(() -> new StandingRows(local.view(), packing)
-                                                        .ofRowFile(index, row -> repeated.contains((int) row)));
+                                        // Of a key's several rows, only the first is ever marked as repeated.
+                                        RowFile.Frames copied = previous.rewrite(
+                                                index, packing, row -> repeated.contains((int) row), _ -> true);
                                         adding.with(() -> {
                                             writer.add(copied);
                                             return true;

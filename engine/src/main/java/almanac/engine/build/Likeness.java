@@ -19,12 +19,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, while an upload arrives, whether to compare it with the table's previous file. A sample of its rows is looked
- * up at a copy now and then. If most are unchanged, this builder opens the {@link PreviousFile}, and from then on only the
+ * up at a copy now and then. If most are unchanged, this builder opens the {@link PreviousFile}, or begins a {@link ShardComparison}, and from then on only the
  * rows that differ are saved. Once too many have, the rest is saved whole. Tasks only, but for {@link #viewFor}.
  */
 public final class Likeness {
@@ -40,6 +42,8 @@ public final class Likeness {
     private record Opening() implements Stage {}
 
     private record Comparing(TableView view) implements Stage {}
+
+    private record AtHolders(ShardComparison holders) implements Stage {}
 
     private record Over() implements Stage {}
 
@@ -76,7 +80,7 @@ public final class Likeness {
     }
 
     public boolean isComparing() {
-        return stage instanceof Opening || stage instanceof Comparing;
+        return stage instanceof Opening || stage instanceof Comparing || stage instanceof AtHolders;
     }
 
     /** Takes each chunk in turn, and returns it compared if that has come to be worth while. */
@@ -141,13 +145,21 @@ public final class Likeness {
         if (deciding != null && (samples == 1 || stage instanceof Opening)) {
             node.scheduler().awaitDone(deciding, CHUNK_PAUSE_MILLIS);
         }
-        if (!(stage instanceof Comparing(TableView view))) {
+        Function<PackedFrame, CompletableFuture<@Nullable Matched>> comparing = switch (stage) {
+            case Comparing(TableView view) ->
+                frame -> node.scheduler().compute(() -> Matched.again(frame, view, packing));
+            case AtHolders(ShardComparison holders) ->
+                frame -> node.scheduler().spawn(() -> holders.compare(frame, packing));
+            default -> null;
+        };
+        if (comparing == null) {
             return chunk;
         }
-        List<CompletableFuture<Matched>> pieces = chunk.fresh().frames().stream()
-                .map(frame -> node.scheduler().compute(() -> Matched.again(frame, view, packing)))
-                .toList();
-        return Matched.joined(pieces.stream().map(node::await).toList());
+        List<CompletableFuture<@Nullable Matched>> asked =
+                chunk.fresh().frames().stream().map(comparing).toList();
+        List<Matched> pieces =
+                asked.stream().map(node::await).filter(Objects::nonNull).toList();
+        return pieces.size() < asked.size() ? chunk : Matched.joined(pieces);
     }
 
     private boolean begin(Table table) {
@@ -155,11 +167,14 @@ public final class Likeness {
             stage = new Opening();
             PreviousFile.Open open = previous.tryToOpen(table);
             comparedSet = open == null ? 0 : open.file().rowSet().id();
-            stage = open != null && stage instanceof Opening
-                    ? new Comparing(open.local().view())
-                    : new Over();
+            if (open == null || !(stage instanceof Opening)) {
+                stage = new Over();
+            } else if (open.file().shards() > 1) {
+                stage = new AtHolders(new ShardComparison(node, upload.table(), open));
+            } else {
+                stage = new Comparing(open.local().view());
+            }
         }
-
-        return stage instanceof Comparing;
+        return isComparing();
     }
 }

@@ -9,10 +9,8 @@ import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowPacker;
-import almanac.format.view.RowMatcher;
 import almanac.format.view.TableView;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -46,55 +44,31 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
     }
 
     /** Packs a chunk's rows, after comparing them if it is given a view of the previous file. */
-    public static final class Handler implements RowParser.Handler<Matched>, RowMatcher.Matches {
+    public static final class Handler implements RowParser.Handler<Matched> {
         private final RowPacker packer;
-
-        private final @Nullable RowMatcher matcher;
-        private final RoaringBitmap repeated = new RoaringBitmap();
-
-        /** Rows that follow no other, which are quicker to add all together. */
-        private final IntStream.Builder loose = IntStream.builder();
-
-        private final IntStream.Builder replaced = IntStream.builder();
+        private final @Nullable MatchedNumbers numbers;
 
         public Handler(Packing packing, @Nullable TableView previous) {
             packer = packing.packer();
-            matcher = previous == null ? null : new RowMatcher(previous);
+            numbers = previous == null ? null : new MatchedNumbers(previous, packer::add);
         }
 
         @Override
         public void accept(Chunk rows) {
-            if (matcher == null) {
+            if (numbers == null) {
                 packer.add(rows);
             } else {
-                matcher.match(rows, this, packer);
+                numbers.match(rows);
             }
         }
 
         @Override
         public Matched finish() {
-            if (matcher != null) {
-                matcher.finish(this);
+            if (numbers == null) {
+                return new Matched(packer.take(), null, new RoaringBitmap());
             }
-            repeated.or(RoaringBitmap.bitmapOfUnordered(loose.build().toArray()));
-            return new Matched(
-                    packer.take(),
-                    matcher == null ? null : repeated,
-                    RoaringBitmap.bitmapOfUnordered(replaced.build().toArray()));
-        }
-
-        @Override
-        public void replace(long row) {
-            replaced.add((int) row);
-        }
-
-        @Override
-        public void add(long first, long end) {
-            if (end - first == 1) {
-                loose.add((int) first);
-            } else {
-                repeated.add(first, end);
-            }
+            numbers.finish();
+            return new Matched(packer.take(), numbers.repeated, numbers.replaced);
         }
     }
 }

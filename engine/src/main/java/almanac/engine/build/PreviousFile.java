@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
-    /** @param file as it was laid out when it was opened. Its differences may have been merged since */
-    record Open(LocalTables.Local local, long baseVersion, FileLayer file) {}
+    /** @param rows as they were laid out when it was opened. Its differences may have been merged since */
+    record Open(NumberedFile rows, long baseVersion) {
+        FileLayer file() {
+            return rows.file();
+        }
+
+        LocalTables.Local local() {
+            return rows.local();
+        }
+    }
 
     private final Damage damage;
     private final PreviousFiles files;
@@ -60,11 +68,11 @@ public final class PreviousFile implements AutoCloseable {
 
     Open open(Table table) {
         if (open == null) {
-            LocalTables.Local opened = damage.explaining(name, () -> files.open(name, table));
+            NumberedFile opened = damage.explaining(name, () -> files.open(name, table));
             if (open != null || isClosed) {
                 opened.close();
             } else {
-                open = new Open(opened, table.base().version(), table.base().file());
+                open = new Open(opened, table.base().version());
             }
         }
         if (open == null) {

@@ -35,12 +35,12 @@ public final class PreviousFiles {
                 }));
     }
 
-    LocalTables.Local open(TableName name, Table table) {
+    NumberedFile open(TableName name, Table table) {
         FileLayer file = table.base().file();
-        LocalTables.Local opened = local.open(table.schema(), table.hash(), file.stack());
-        if (file.hasRowFiles()) {
+        NumberedFile opened = new NumberedFile(node, local, name, table, file);
+        if (opened.local().view().rows() != null) {
             // By default two days, so that a nightly file that is a little late still finds it.
-            opened.keep(2 * node.settings().historyMillis());
+            opened.local().keep(2 * node.settings().historyMillis());
             RowSet before = kept.put(name, file.rowSet());
             if (before != null && !before.equals(file.rowSet())) {
                 local.forget(before);

@@ -17,11 +17,8 @@ import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
-import almanac.format.keyed.Value;
 import almanac.format.rows.OpenRows;
 import almanac.format.snapshot.Table;
-import almanac.format.view.Overlay;
-import almanac.format.view.RowMatcher;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +78,7 @@ public final class Repeats {
      * The rows were compared with the file as it was then. Merges after the upload's base may have changed it since, and
      * {@code previous} is as they left it. Their rows outrank the upload's, which only counts those keys.
      */
-    void allowForMerges(Node node, Table table, long base, LocalTables.Local previous) {
+    void allowForMerges(Node node, Table table, long base, NumberedFile previous) {
         List<Run> trail = table.lineage().trail().after(base);
         if (trail.isEmpty()) {
             return;
@@ -90,22 +87,13 @@ public final class Repeats {
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, ObjectStore.Lane.BULK);
         for (Slice slice : rows.isEmpty() ? List.<Slice>of() : Slice.ALL.split(Traces.sliceBits(node, trail))) {
             List<Key> keys = Traces.keysAfter(node, reader, trail, base, slice);
-            previous.compute(() -> {
-                RowMatcher numbers = new RowMatcher(previous.view());
-                Value[] now = Overlay.newest(
-                        previous.view().layers(),
-                        keys.stream().mapToLong(Key::hash).toArray(),
-                        index -> keys.get(index).bytes());
-                for (int index = 0; index < now.length; index++) {
-                    long number = numbers.rowOf(keys.get(index));
-                    if (number >= 0 && rows.contains((int) number)) {
-                        merged.add((int) number);
-                        if (now[index] != null && now[index].kind().deletes()) {
-                            removed.add((int) number);
-                        }
+            previous.lookUp(keys, (_, cells, number) -> {
+                if (number >= 0 && rows.contains((int) number)) {
+                    merged.add((int) number);
+                    if (cells == null) {
+                        removed.add((int) number);
                     }
                 }
-                return true;
             });
         }
         rows.andNot(removed);
@@ -153,7 +141,7 @@ public final class Repeats {
         return previous.compute(() -> {
             RoaringBitmap stored = new RoaringBitmap();
             for (int file = 0; file < rows.set().files().size(); file++) {
-                if (asSent.intersects(rows.firstRow(file), rows.firstRow(file + 1))) {
+                if (asSent.intersects(rows.set().firstRow(file), rows.set().firstRow(file + 1))) {
                     rows.renumber(file, row -> asSent.contains((int) row), row -> stored.add((int) row));
                 }
             }
@@ -161,14 +149,14 @@ public final class Repeats {
         });
     }
 
-    private static byte[] encode(RoaringBitmap numbers) {
+    static byte[] encode(RoaringBitmap numbers) {
         numbers.runOptimize();
         ByteBuffer bytes = ByteBuffer.allocate(numbers.serializedSizeInBytes());
         numbers.serialize(bytes);
         return bytes.array();
     }
 
-    private static RoaringBitmap decode(byte[] bytes) {
+    static RoaringBitmap decode(byte[] bytes) {
         return new ImmutableRoaringBitmap(ByteBuffer.wrap(bytes)).toRoaringBitmap();
     }
 }

@@ -3,8 +3,10 @@ package almanac.engine.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -49,6 +51,20 @@ public record Sharding(List<List<String>> shards) {
             }
         }
         return new Sharding(shards.stream().map(List::copyOf).toList());
+    }
+
+    /** Shards that have the same holders, so that one call to any of those serves them all. */
+    public record Team(List<String> holders, List<Integer> shards) {}
+
+    public List<Team> teams() {
+        Map<Set<String>, List<Integer>> byHolders = new LinkedHashMap<>();
+        IntStream.range(0, count())
+                .forEach(shard -> byHolders
+                        .computeIfAbsent(Set.copyOf(holdersOf(shard)), _ -> new ArrayList<>())
+                        .add(shard));
+        return byHolders.values().stream()
+                .map(alike -> new Team(holdersOf(alike.getFirst()), alike))
+                .toList();
     }
 
     public int count() {

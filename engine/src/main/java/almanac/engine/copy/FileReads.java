@@ -8,6 +8,8 @@ import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.view.TableView;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Answers a builder's reads of a table's last file from this node's copy, without the edits. Tasks only. */
 public record FileReads(String self, Scheduler scheduler, Copies copies) {
@@ -41,17 +43,27 @@ public record FileReads(String self, Scheduler scheduler, Copies copies) {
                 || loaded.base().version != find.baseVersion()) {
             throw ErrorCode.UNAVAILABLE.because("The copy on " + self + " doesn't have that file now.");
         }
-        TableView view = loaded.view();
-        TableView file = view.below((int)
-                view.layers().stream().filter(layer -> !layer.kind().isOfFile()).count());
-        Rows rows = copies.keepingFiles(
-                copy,
-                view,
-                () -> scheduler.computed(() -> file.lookupFirst(firstHeld(file, find.keys()), REPLY_BYTES)));
+        Rows rows = read(copy, loaded, file -> file.lookupFirst(firstHeld(file, find.keys()), REPLY_BYTES));
         if (rows.count() == 0) {
             throw ErrorCode.UNAVAILABLE.because("The copy on " + self + " doesn't have that shard now.");
         }
         return rows;
+    }
+
+    /** Reads the file, on another thread, of a base with that version or a later one. The read is told which. */
+    public <T> T readFrom(TableName table, long baseVersion, BiFunction<TableView, Long, T> read) {
+        Copy copy = copies.await(table, baseVersion, CATCH_UP_MILLIS);
+        if (copy == null || !(copy.state() instanceof CopyState.Loaded loaded) || loaded.base().version < baseVersion) {
+            throw ErrorCode.UNAVAILABLE.because("The copy on " + self + " doesn't have that file now.");
+        }
+        return read(copy, loaded, file -> read.apply(file, loaded.base().version));
+    }
+
+    private <T> T read(Copy copy, CopyState.Loaded loaded, Function<TableView, T> read) {
+        TableView view = loaded.view();
+        TableView file = view.below((int)
+                view.layers().stream().filter(layer -> !layer.kind().isOfFile()).count());
+        return copies.keepingFiles(copy, view, () -> scheduler.computed(() -> read.apply(file)));
     }
 
     private static Keys firstHeld(TableView view, Keys keys) {

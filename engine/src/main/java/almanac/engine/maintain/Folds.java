@@ -1,7 +1,10 @@
 package almanac.engine.maintain;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.build.FileBuilder;
 import almanac.engine.build.NextHolders;
+import almanac.engine.build.NumberedFile;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
@@ -16,27 +19,30 @@ import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Writes;
-import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
+import almanac.format.cells.Key;
 import almanac.format.cells.KeyKind;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.FileSet;
+import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
+import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import almanac.format.view.StandingRows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +60,7 @@ public final class Folds {
     private static final long WATCH_MILLIS = 250;
 
     /** Some of a file's rows, and about how many bytes they have once packed. */
-    private record Piece(long bytes, Function<StandingRows, RowFile.Frames> read) {}
+    private record Piece(long bytes, Supplier<RowFile.Frames> read) {}
 
     private final Node node;
     private final Writes writes;
@@ -93,7 +99,7 @@ public final class Folds {
         Staging staging = new Staging(node, name, claim.guard());
         Packing packing = new Packing(table.hash());
         RowSet rows;
-        try (LocalTables.Local local = workshop.local().open(table.schema(), table.hash(), source.stack());
+        try (NumberedFile old = new NumberedFile(node, workshop.local(), name, table, source);
                 RowFileWriter writer = new RowFileWriter(
                         node.scheduler(),
                         workshop.outbox(),
@@ -101,7 +107,7 @@ public final class Folds {
                         sizes.rowFileBytes(),
                         sizes.keyedBytes(),
                         file -> staging.offer(file, seed))) {
-            for (List<Piece> pieces : piecesOf(source).stream()
+            for (List<Piece> pieces : piecesOf(old, packing).stream()
                     .gather(Gatherers.windowFixed(THREADS))
                     .toList()) {
                 if (!node.catalog().holds(claim.guard())) {
@@ -113,9 +119,7 @@ public final class Folds {
                                 name.tenant(),
                                 bytes,
                                 () -> pieces.stream()
-                                        .map(piece -> node.scheduler()
-                                                .spawn(() -> local.compute(() ->
-                                                        piece.read().apply(new StandingRows(local.view(), packing)))))
+                                        .map(piece -> node.scheduler().spawn(piece.read()))
                                         .toList()
                                         .forEach(frames -> writer.add(node.await(frames))));
             }
@@ -147,16 +151,59 @@ public final class Folds {
         return file.withErasedRows(source.erasedRows());
     }
 
-    private List<Piece> piecesOf(FileLayer source) {
+    private List<Piece> piecesOf(NumberedFile old, Packing packing) {
+        FileLayer source = old.file();
+        List<Slice> slices =
+                Slice.ALL.split(Slice.bitsFor(source.layers(), node.sizes().sliceBytes()));
+        old.awaitHosts();
+        LongPredicate isFirst = old.repeatsKeys() ? firstRowsOfChangedKeys(old, slices) : _ -> true;
         List<Piece> pieces = new ArrayList<>();
         List<FileRef> files = source.rowSet().files();
+        // A file in shards is read from the store, and so is held twice.
+        int copies = source.shards() > 1 ? 2 : 1;
         IntStream.range(0, files.size())
-                .forEach(number ->
-                        pieces.add(new Piece(files.get(number).length(), rows -> rows.ofRowFile(number, _ -> true))));
-        int bits = Slice.bitsFor(source.layers(), node.sizes().sliceBytes());
+                .forEach(number -> pieces.add(new Piece(
+                        (long) copies * files.get(number).length(),
+                        () -> old.rewrite(number, packing, _ -> true, isFirst))));
         long keyedBytes = source.keyed().bytes() + Run.bytes(source.differences());
-        Slice.ALL.split(bits).forEach(slice -> pieces.add(new Piece(keyedBytes >> bits, rows -> rows.ofKeyed(slice))));
+        slices.forEach(
+                slice -> pieces.add(new Piece(keyedBytes / slices.size(), () -> unnumbered(old, slice, packing))));
         return pieces;
+    }
+
+    private static LongPredicate firstRowsOfChangedKeys(NumberedFile old, List<Slice> slices) {
+        RoaringBitmap firsts = new RoaringBitmap();
+        for (Slice slice : slices) {
+            old.lookUp(keysIn(old, slice), (_, _, number) -> {
+                if (number >= 0) {
+                    firsts.add((int) number);
+                }
+            });
+        }
+        return row -> firsts.contains((int) row);
+    }
+
+    /** The rows of a slice whose keys no row file has. */
+    private static RowFile.Frames unnumbered(NumberedFile old, Slice slice, Packing packing) {
+        List<Key> keys = keysIn(old, slice);
+        RowPacker packer = packing.packer();
+        old.lookUp(keys, (index, cells, number) -> {
+            if (number < 0) {
+                packer.add(keys.get(index).bytes(), requireNonNull(cells));
+            }
+        });
+        return old.local().compute(packer::take);
+    }
+
+    /** Those that have a row in the keyed files. */
+    private static List<Key> keysIn(NumberedFile old, Slice slice) {
+        return old.local().compute(() -> {
+            List<Key> keys = new ArrayList<>();
+            for (MergeCursor at = MergeCursor.of(old.layers(), old.hash(), slice); at.nextRow(); ) {
+                keys.add(at.key());
+            }
+            return keys;
+        });
     }
 
     private boolean answer(Fold fold) {

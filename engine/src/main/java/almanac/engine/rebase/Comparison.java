@@ -1,7 +1,9 @@
 package almanac.engine.rebase;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.Settings;
 import almanac.engine.node.Node;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
@@ -17,6 +19,8 @@ import almanac.format.keyed.RecordBatch;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
@@ -32,10 +36,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a dry run's {@link Preview}, by looking keys up in the table as it is and as it would be. Where both have the same
- * row files, only the keys of their keyed files can differ.
+ * row files, only the keys of their keyed files can differ. A table in shards may be more than a builder can hold, so it is
+ * compared a few shards at a time.
  */
 public final class Comparison {
     private static final int AT_ONCE = 8;
+    /** The shards that are open at once take about as much as so many row files' records. */
+    private static final int FILES_OF_A_PASS = 8;
+
     private static final int SAMPLES_OF_EACH = 10;
     private static final int MAX_SAMPLE_BYTES = 4096;
     private static final int KEYS_AT_ONCE = 2048;
@@ -75,38 +83,53 @@ public final class Comparison {
         Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
         RowStack old = table.stack();
         RowStack fresh = RowStack.of(edits, replacement.fileOver(table));
-        try (LocalTables.Local before = local.open(own, table.hash(), old);
-                LocalTables.Local after = local.open(replacement.schema(), table.hash(), fresh)) {
-            Comparison comparison = new Comparison(before.view(), after.view(), listener);
-            List<Supplier<Tally>> steps = new ArrayList<>();
-            List<Layer> layers = Stream.concat(old.layers().stream(), fresh.layers().stream())
-                    .toList();
-            for (Slice slice :
-                    Slice.ALL.split(Slice.bitsFor(layers, node.sizes().sliceBytes()))) {
-                steps.add(() -> comparison.ofKeyed(slice));
+        // An export that came back is also looked up under other spellings, which may be in any shard.
+        int passes = listener != null ? 1 : passesOver(old.rowSet(), fresh.rowSet(), node.sizes());
+        Tally total = null;
+        try (LocalTables.Local _ = local.open(
+                own,
+                table.hash(),
+                RowStack.keyed(
+                        passes == 1
+                                ? List.of()
+                                : Stream.concat(old.layers().stream(), fresh.layers().stream())
+                                        .toList()))) {
+            for (Slice pass : Slice.ALL.split(Integer.numberOfTrailingZeros(passes))) {
+                StripeSet stripes = StripeSet.ofShard(pass.index(), passes);
+                try (LocalTables.Local before = local.open(own, table.hash(), old.splitInto(passes), stripes);
+                        LocalTables.Local after =
+                                local.open(replacement.schema(), table.hash(), fresh.splitInto(passes), stripes)) {
+                    Comparison comparison = new Comparison(before.view(), after.view(), listener);
+                    total = total != null ? total : comparison.new Tally();
+                    try {
+                        comparison.count(node, old, fresh, pass, total);
+                    } catch (CorruptFileException e) {
+                        before.damaged();
+                        throw after.damaged();
+                    }
+                }
             }
-            int files = old.rowSet().equals(fresh.rowSet())
-                    ? 0
-                    : Math.max(
-                            old.rowSet().files().size(), fresh.rowSet().files().size());
-            for (int file = 0; file < files; file++) {
-                int number = file;
-                steps.add(() -> comparison.ofRowFiles(number));
-            }
-            Tally total = comparison.new Tally();
-            try {
-                Tasks.forEach(
-                        node.scheduler(), steps.size(), AT_ONCE, step -> total.add(node.compute(steps.get(step))));
-            } catch (CorruptFileException e) {
-                before.damaged();
-                throw after.damaged();
-            }
-            return new Preview(
-                    total.counts[0],
-                    total.counts[1],
-                    total.counts[2],
-                    total.samples.stream().flatMap(List::stream).toList());
         }
+        return requireNonNull(total).toPreview();
+    }
+
+    private static int passesOver(RowSet old, RowSet fresh, Settings.Sizes sizes) {
+        int bits =
+                Slice.bitsToSplit(old.copyBytes() + fresh.copyBytes(), (long) FILES_OF_A_PASS * sizes.rowFileBytes());
+        return Math.min(1 << bits, Math.max(old.shards(), fresh.shards()));
+    }
+
+    private void count(Node node, RowStack old, RowStack fresh, Slice pass, Tally total) {
+        List<Supplier<Tally>> steps = new ArrayList<>();
+        List<Layer> layers =
+                Stream.concat(old.layers().stream(), fresh.layers().stream()).toList();
+        pass.split(Slice.bitsFor(layers, node.sizes().sliceBytes())).forEach(slice -> steps.add(() -> ofKeyed(slice)));
+        if (!old.rowSet().equals(fresh.rowSet())) {
+            int files =
+                    Math.max(old.rowSet().files().size(), fresh.rowSet().files().size());
+            IntStream.range(0, files).forEach(file -> steps.add(() -> ofRowFiles(file)));
+        }
+        Tasks.forEach(node.scheduler(), steps.size(), AT_ONCE, step -> total.add(node.compute(steps.get(step))));
     }
 
     private Tally ofKeyed(Slice slice) {
@@ -125,7 +148,7 @@ public final class Comparison {
         for (TableView side : List.of(after, before)) {
             IndexedRows rows = side.rows();
             if (rows != null && number < rows.set().files().size()) {
-                rows.all().forEachBatch(number, records -> {
+                rows.all().forEachBatch(number, rows.stripes(), records -> {
                     RecordBatch batch = RecordBatch.of(records, side.hash());
                     boolean[] isKeyed = Overlay.areIn(keyed, batch);
                     tally.compare(
@@ -158,6 +181,14 @@ public final class Comparison {
                 }
                 from += old.count();
             }
+        }
+
+        Preview toPreview() {
+            return new Preview(
+                    counts[0],
+                    counts[1],
+                    counts[2],
+                    samples.stream().flatMap(List::stream).toList());
         }
 
         void add(Tally other) {

@@ -1,5 +1,6 @@
 package almanac.engine.storage;
 
+import almanac.engine.catalog.Sharding;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
@@ -12,11 +13,13 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.rows.DuplicateList;
+import almanac.format.rows.NumberedRows;
 import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import almanac.format.view.PartialLookup;
 import almanac.format.view.TableView;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -117,19 +120,58 @@ public final class FileRows {
 
     /** Looks in the row files alone, for as many of the first keys as have a few megabytes of rows. */
     public Rows findFirst(Source source, Keys keys, Lane lane) {
+        return findFirst(source, keys, /* isNumbered= */ false, lane);
+    }
+
+    /** The same, with the rows' numbers. */
+    public NumberedRows findNumbered(Source source, Keys keys) {
+        return new NumberedRows(findFirst(source, keys, /* isNumbered= */ true, Lane.BULK));
+    }
+
+    /** The keys of some rows of one row file. The numbers are in order. Only a shard's holders know which of them it has. */
+    public List<byte[]> keysOf(Source source, int rowFile, long[] numbers) {
+        List<Sharding.Team> teams = hosts.teamsOf(source);
+        byte[][] keys = new byte[numbers.length][];
+        Tasks.forEach(scheduler, teams.size(), HOSTS_AT_ONCE, team -> {
+            List<Integer> shards = teams.get(team).shards();
+            RowSetHost.Named named = hosts.ask(
+                    source,
+                    shards.getFirst(),
+                    StripeSet.ofShards(shards, source.file().shards()),
+                    subject -> new RowSetHost.Name(subject, rowFile, numbers),
+                    Lane.BULK);
+            for (int index = 0; index < named.numbers().length; index++) {
+                keys[Arrays.binarySearch(numbers, named.numbers()[index])] =
+                        named.keys().get(index);
+            }
+        });
+        return List.of(keys);
+    }
+
+    private Rows findFirst(Source source, Keys keys, boolean isNumbered, Lane lane) {
         boolean isFew = keys.count() <= FEW_KEYS;
         KeyHash hash = new KeyHash(source.seed());
         if (source.file().shards() == 1) {
-            return ask(source, 0, isFew ? StripeSet.of(keys, hash) : StripeSet.ALL, keys, RowSetHost.REPLY_BYTES, lane);
+            return hosts.ask(
+                    source,
+                    0,
+                    isFew ? StripeSet.of(keys, hash) : StripeSet.ALL,
+                    subject -> new RowSetHost.Find(subject, keys, isNumbered, RowSetHost.REPLY_BYTES),
+                    lane);
         }
-        int[] teams = hosts.teamsOf(source);
+        List<Sharding.Team> teams = hosts.teamsOf(source);
         SplitKeys split =
                 isFew ? new SplitKeys(keys, hash, teams) : scheduler.computed(() -> new SplitKeys(keys, hash, teams));
         Rows[] replies = new Rows[split.pieces().size()];
         Tasks.forEach(scheduler, replies.length, HOSTS_AT_ONCE, index -> {
             SplitKeys.Piece piece = split.pieces().get(index);
             int bytes = (int) ((long) RowSetHost.REPLY_BYTES * piece.keys().count() / keys.count());
-            replies[index] = ask(source, piece.shard(), piece.stripes(), piece.keys(), bytes, lane);
+            replies[index] = hosts.ask(
+                    source,
+                    piece.shard(),
+                    piece.stripes(),
+                    subject -> new RowSetHost.Find(subject, piece.keys(), isNumbered, bytes),
+                    lane);
         });
         return isFew ? split.joined(List.of(replies)) : scheduler.computed(() -> split.joined(List.of(replies)));
     }
@@ -174,9 +216,15 @@ public final class FileRows {
         if (source.file().rowSet().isEmpty()) {
             return;
         }
-        for (int shard : IntStream.of(hosts.teamsOf(source)).distinct().toArray()) {
+        for (Sharding.Team team : hosts.teamsOf(source)) {
+            int shard = team.shards().getFirst();
             if (hosts.mayBeUnopened(source, shard)) {
-                ask(source, shard, StripeSet.ofShard(shard, source.file().shards()), NO_KEYS, 0, Lane.BULK);
+                hosts.ask(
+                        source,
+                        shard,
+                        StripeSet.ofShard(shard, source.file().shards()),
+                        subject -> new RowSetHost.Find(subject, NO_KEYS, false, 0),
+                        Lane.BULK);
             }
         }
     }
@@ -193,9 +241,5 @@ public final class FileRows {
                         subject -> new RowSetHost.ListDuplicates(subject, firstPartition),
                         Lane.BULK)
                 .partitions();
-    }
-
-    private Rows ask(Source source, int shard, StripeSet needed, Keys keys, int replyBytes, Lane lane) {
-        return hosts.ask(source, shard, needed, subject -> new RowSetHost.Find(subject, keys, replyBytes), lane);
     }
 }

@@ -48,12 +48,14 @@ public final class LocalTables {
     public final class Local implements AutoCloseable {
         private final Map<FileRef, CompletableFuture<KeyedFile>> held = new LinkedHashMap<>();
         private final RowSet set;
+        private final StripeSet stripes;
         private @Nullable TableView view;
         private boolean isDamaged;
         private boolean isClosed;
         private int computing;
 
-        private Local(RowSet set) {
+        private Local(RowSet set, StripeSet stripes) {
+            this.stripes = stripes;
             this.set = set;
         }
 
@@ -109,7 +111,7 @@ public final class LocalTables {
             held.keySet().forEach(files::release);
             held.clear();
             if (!set.isEmpty()) {
-                sets.release(set, StripeSet.ALL);
+                sets.release(set, stripes);
             }
         }
     }
@@ -143,10 +145,15 @@ public final class LocalTables {
     }
 
     public Local open(Schema schema, KeyHash hash, RowStack stack) {
+        return open(schema, hash, stack, StripeSet.ALL);
+    }
+
+    /** With only those stripes of the row files, which are whole shards. */
+    public Local open(Schema schema, KeyHash hash, RowStack stack, StripeSet stripes) {
         List<Layer> layers = stack.layers();
         RowSet set = stack.rowSet();
-        Local local = new Local(set);
-        CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, StripeSet.ALL, hash);
+        Local local = new Local(set, stripes);
+        CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, stripes, hash);
         try {
             layers.forEach(layer -> layer.files()
                     .files()

@@ -14,15 +14,11 @@ import almanac.engine.task.Hedged;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a {@link RowSetHost} for some of a table's rows: a holder of their shard, or else a builder. Tasks only. */
@@ -55,13 +51,8 @@ public final class RowHosts {
         this.holders = holders;
     }
 
-    /** For each shard of a file, the first that has the same holders. One call serves all of those. */
-    int[] teamsOf(FileRows.Source source) {
-        Map<Set<String>, Integer> firsts = new HashMap<>();
-        Sharding sharding = holders.sharding(source.table(), source.file().shards());
-        int[] teams = new int[sharding.count()];
-        Arrays.setAll(teams, shard -> firsts.computeIfAbsent(Set.copyOf(sharding.holdersOf(shard)), _ -> shard));
-        return teams;
+    List<Sharding.Team> teamsOf(FileRows.Source source) {
+        return holders.sharding(source.table(), source.file().shards()).teams();
     }
 
     /** Whether a read of the table's present file may have to wait for a builder. */
@@ -98,13 +89,13 @@ public final class RowHosts {
         String builder = members.with(Role.BUILD).contains(self)
                 ? self
                 : members.ranked(Role.BUILD, source.table().toString()).getFirst();
-        int[] teams = teamsOf(source);
-        List<Integer> team = IntStream.range(0, teams.length)
-                .filter(other -> teams[other] == teams[shard])
-                .boxed()
-                .toList();
+        List<Integer> team = teamsOf(source).stream()
+                .map(Sharding.Team::shards)
+                .filter(shards -> shards.contains(shard))
+                .findAny()
+                .orElseThrow();
         // The shards may have moved since they were put together.
-        StripeSet unheld = StripeSet.ofShards(team, teams.length).union(needed.widened(teams.length));
+        StripeSet unheld = StripeSet.ofShards(team, set.shards()).union(needed.widened(set.shards()));
         Call<R> opening = callWith.apply(new RowSetHost.Opening(set, unheld, lane == Lane.PROMPT));
         if (lane != Lane.PROMPT) {
             return members.call(builder, opening, OPENING_MILLIS);

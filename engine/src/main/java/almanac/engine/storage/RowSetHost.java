@@ -17,6 +17,7 @@ import almanac.format.keyed.Slice;
 import almanac.format.rows.DuplicateList;
 import almanac.format.rows.IndexLayout;
 import almanac.format.rows.IndexedRows;
+import almanac.format.rows.NumberedRows;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
@@ -63,14 +64,25 @@ public final class RowSetHost {
      */
     public record Opening(RowSet files, StripeSet stripes, boolean isPrompt) {}
 
-    /** The reply has the rows of as many of the first keys as fit in about so many bytes. */
+    /** The reply has the rows of as many of the first keys as fit in about so many bytes, as {@link NumberedRows} if asked. */
     @JsonTypeName("find-rows")
-    public record Find(Subject subject, Keys keys, int replyBytes) implements Call<Rows> {
+    public record Find(Subject subject, Keys keys, boolean isNumbered, int replyBytes) implements Call<Rows> {
         @Override
         public Class<Rows> replyType() {
             return Rows.class;
         }
     }
+
+    /** Asks for the keys of those of some rows of one file that are in the needed stripes. The numbers are in order. */
+    @JsonTypeName("name-rows")
+    public record Name(Subject subject, int file, long[] numbers) implements Call<Named> {
+        @Override
+        public Class<Named> replyType() {
+            return Named.class;
+        }
+    }
+
+    public record Named(long[] numbers, List<byte[]> keys) {}
 
     /** The reply is the records of the {@link Duplicate}s of some partitions from one on: as many as fit and the node has, in key order. */
     @JsonTypeName("list-duplicates")
@@ -107,7 +119,18 @@ public final class RowSetHost {
                 find -> read(
                         find.subject(),
                         find.keys().count() <= FEW_KEYS,
-                        rows -> find(rows, find.subject().seed(), find.keys(), find.replyBytes())));
+                        rows -> find.isNumbered()
+                                ? NumberedRows.find(rows, find.keys(), find.replyBytes())
+                                        .rows()
+                                : find(rows, find.subject().seed(), find.keys(), find.replyBytes())));
+        calls.answer(
+                Name.class,
+                name -> read(name.subject(), false, rows -> {
+                    long[] numbers = rows.all()
+                            .amongStripes(
+                                    name.file(), name.numbers(), name.subject().needed());
+                    return new Named(numbers, rows.all().keysOf(numbers));
+                }));
         calls.answer(
                 ListDuplicates.class,
                 list -> read(list.subject(), false, rows -> duplicates(rows, list.firstPartition())));

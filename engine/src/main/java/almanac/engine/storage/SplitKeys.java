@@ -1,5 +1,6 @@
 package almanac.engine.storage;
 
+import almanac.engine.catalog.Sharding;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.cells.KeyHash;
@@ -25,9 +26,12 @@ final class SplitKeys {
     private final int count;
     private final List<Piece> pieces = new ArrayList<>();
 
-    /** {@code teams} is as {@link RowHosts#teamsOf} gives it. */
-    SplitKeys(Keys keys, KeyHash hash, int[] teams) {
+    SplitKeys(Keys keys, KeyHash hash, List<Sharding.Team> all) {
         count = keys.count();
+        int[] teams =
+                new int[all.stream().mapToInt(team -> team.shards().size()).sum()];
+        all.forEach(team ->
+                team.shards().forEach(shard -> teams[shard] = team.shards().getFirst()));
         Map<Integer, IntStream.Builder> byTeam = new TreeMap<>();
         for (int index = 0; index < count; index++) {
             long keyHash = hash.of(keys.bytes(), keys.start(index), keys.length(index));

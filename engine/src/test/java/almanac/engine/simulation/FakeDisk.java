@@ -36,6 +36,7 @@ final class FakeDisk implements MappedFiles {
     private final Set<String> opening = new HashSet<>();
     private final NavigableMap<String, byte[]> open = new TreeMap<>();
     final FakeMemory memory;
+    Consumer<String> onLoad = _ -> {};
     long capacityBytes = Integer.MAX_VALUE;
 
     /** Whether each read of a mapped file takes a millisecond more, and whether that is the disk's doing. */
@@ -204,6 +205,7 @@ final class FakeDisk implements MappedFiles {
 
     /** A file on the disk is its content, then a hash of that. */
     private CompletableFuture<MemorySegment> load(String name, Supplier<byte[]> content) {
+        onLoad.accept(name);
         if (open.containsKey(name) || !opening.add(name)) {
             throw new AssertionError(name + " is opened again before its release");
         }

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Tables;
@@ -10,9 +11,17 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Preview;
 import almanac.format.keyed.FileRef;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +123,80 @@ class ShardedFileTest {
             scene.cluster.with(Role.SERVE).forEach(Machine::start);
             scene.settle();
         });
+    }
+
+    @Test
+    void nightlyFilesAreComparedAtTheHoldersAndFoldedWithNoIndexOnABuilder() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 8, 1);
+            scene.replace(
+                    "duplicates=last",
+                    Stream.concat(Stream.of(night(0)), Stream.of("k900,twice")).toArray(String[]::new));
+            RowSet first = fileOf(scene).rowSet();
+            List<String> opened = new ArrayList<>();
+            scene.cluster.with(Role.BUILD).forEach(machine -> machine.disk.onLoad = opened::add);
+
+            UploadResult result = scene.replace("", night(1));
+
+            assertThat(result.changes()).isEqualTo(new FileChanges(10, 11, 10));
+            assertThat(fileOf(scene).rowSet()).isEqualTo(first);
+            for (int night = 2; night < 9; night++) {
+                assertThat(scene.replace("", night(night)).changes()).isEqualTo(new FileChanges(10, 20, 10));
+                scene.outside.sleep(3000);
+            }
+            assertThat(fileOf(scene).rowSet()).as("the file has been folded").isNotEqualTo(first);
+            assertThat(fileOf(scene).shards()).isEqualTo(8);
+            assertThat(opened).isNotEmpty().allMatch(name -> name.startsWith("run/"));
+            scene.settle();
+        });
+    }
+
+    @Test
+    void aNightlyFileArrivesWholeWhileNoHolderOfAShardCompares() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 8, 1);
+            scene.replace("", night(0));
+            Machine silent = scene.cluster.machine("serve-1");
+            scene.network.holdRequests(
+                    starting("Compare").and(message -> message.to().equals(silent.id)));
+
+            scene.replace("", night(1));
+
+            assertThat(fileOf(scene).differences()).isEmpty();
+            assertThat(scene.rows())
+                    .hasSize(1000)
+                    .filteredOn(row -> row.contains("night"))
+                    .hasSize(10);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void aDryRunOpensBothFilesAFewShardsAtATime() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 8, 1);
+            scene.replace("", file(3000, "first"));
+            Set<String> shares = new HashSet<>();
+            scene.front.disk.onLoad =
+                    name -> shares.add(name.startsWith("excerpt/") ? name.substring(name.lastIndexOf('/')) : "");
+
+            Preview preview = scene.replace("dry_run=true", file(2900, "next")).preview();
+
+            assertThat(List.of(preview.added(), preview.changed(), preview.removed()))
+                    .containsExactly(0L, 2900L, 100L);
+            assertThat(shares).hasSizeGreaterThan(2);
+            scene.settle();
+        });
+    }
+
+    /** Each night ten rows go, ten come, and another ten have that night's value. */
+    private static String[] night(int night) {
+        return Stream.concat(
+                        Stream.of("id,a"),
+                        IntStream.range(10 * night, 1000 + 10 * night)
+                                .mapToObj(row -> "k" + row + ","
+                                        + (night > 0 && row / 10 == 50 + night ? "night" + night : "as-ever")))
+                .toArray(String[]::new);
     }
 
     private static long indexFilesOnBuilders(Scene scene) {

@@ -75,6 +75,12 @@ public final class Excerpt implements Source {
         kept.copy(place, target, at, length);
     }
 
+    @Override
+    public long heldUntil(long offset) {
+        int piece = pieceAt(offset);
+        return offset < starts[piece] ? offset : starts[piece] + places[piece + 1] - places[piece];
+    }
+
     /** The last that starts at or before the offset, or else the first. No branch depends on the offset. */
     private int pieceAt(long offset) {
         int[] starts = this.starts;

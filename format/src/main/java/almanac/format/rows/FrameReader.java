@@ -36,14 +36,7 @@ final class FrameReader {
     @SuppressWarnings("ReferenceEquality") // A frame is opened once.
     int load(OpenFrame in, int from, int to) {
         if (in != loaded || from < start || to > end) {
-            loadBlocks(
-                    in,
-                    from,
-                    Math.max(
-                            to,
-                            aheadBytes == 0
-                                    ? 0
-                                    : Math.min(from + aheadBytes, in.frame().streamBytes())));
+            loadBlocks(in, from, Math.max(to, aheadBytes == 0 ? 0 : Math.min(from + aheadBytes, in.heldUntil(from))));
         }
         return from - start;
     }

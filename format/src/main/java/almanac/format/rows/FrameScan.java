@@ -16,28 +16,22 @@ final class FrameScan {
 
     private final OpenFrame in;
     private final Codec codec;
-    private final FrameReader reader;
+    private final FrameReader reader = new FrameReader(AHEAD_BYTES);
     private final Buffer row = new Buffer(0);
     private final Encoder batch = new Encoder();
 
     FrameScan(OpenFrame in) {
-        this(in, AHEAD_BYTES);
-    }
 
-    private FrameScan(OpenFrame in, int aheadBytes) {
-        this.reader = new FrameReader(aheadBytes);
         this.in = in;
         this.codec = in.frame().codec();
     }
 
-    /** The rows of some stripes. It reads nothing that an {@link Excerpt} of those lacks. */
+    /** The rows of some stripes.  */
     static void ofStripes(OpenFrame in, StripeSet.Range stripes, Consumer<Records> each) {
-        FrameScan scan = new FrameScan(in, 0);
+        FrameScan scan = new FrameScan(in);
         int offset = scan.reader.startOfStripe(in, stripes.first());
         int end = scan.reader.startOfStripe(in, stripes.end());
-        if (offset < end) {
-            scan.reader.load(in, offset, end);
-        }
+
         while (offset < end) {
             offset = scan.reader.read(in, offset, scan.codec.fields(), scan.row);
             scan.passOn(offset == end, each);

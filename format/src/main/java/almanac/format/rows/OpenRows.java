@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A {@link RowSet} with its files at hand. Opening it reads only their catalogs. Immutable.
@@ -69,9 +70,25 @@ public final class OpenRows {
         return set;
     }
 
-    /** The number of a file's first row. The file after the last starts at the end. */
-    public long firstRow(int file) {
-        return firstRows[firstFrames[file]];
+    /** Those of some numbers, which are in order and of one file, whose rows are in these stripes. */
+    public long[] amongStripes(int file, long[] numbers, StripeSet stripes) {
+        FrameReader reader = new FrameReader(0);
+        LongStream.Builder among = LongStream.builder();
+        int next = 0;
+        for (int frame = firstFrames[file]; frame < firstFrames[file + 1]; frame++) {
+            for (StripeSet.Range range : stripes.ranges()) {
+                if (next < numbers.length && numbers[next] < firstRows[frame + 1]) {
+                    long first = firstRowOfStripe(frame, range.first(), reader);
+                    long end = firstRowOfStripe(frame, range.end(), reader);
+                    for (; next < numbers.length && numbers[next] < end; next++) {
+                        if (numbers[next] >= first) {
+                            among.add(numbers[next]);
+                        }
+                    }
+                }
+            }
+        }
+        return among.build().toArray();
     }
 
     /** Hands over a file's records in their stored order, in a buffer that is used again. */
@@ -176,6 +193,13 @@ public final class OpenRows {
                 offsetOf(position, frame),
                 frames[frame].frame().codec().fields(),
                 out.cleared());
+    }
+
+    private long firstRowOfStripe(int frame, int stripe, FrameReader reader) {
+        int offset = reader.startOfStripe(frames[frame], stripe);
+        return offset == frames[frame].frame().rowBytes()
+                ? firstRows[frame + 1]
+                : firstRows[frame] + reader.rowAt(frames[frame], offset);
     }
 
     private int frameFrom(int frame, long position) {

@@ -55,6 +55,13 @@ public final class RowFile {
             return frames.stream().map(frame -> new Frames(List.of(frame))).toList();
         }
 
+        /** Each one's records, in their stored order. */
+        public List<StoredRows.Batches> asStored() {
+            return frames.stream()
+                    .<StoredRows.Batches>map(packed -> each -> packed.sample(Integer.MAX_VALUE, each))
+                    .toList();
+        }
+
         public int rows() {
             return frames.stream().mapToInt(packed -> packed.frame().rows()).sum();
         }

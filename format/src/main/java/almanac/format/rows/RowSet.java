@@ -65,6 +65,11 @@ public final class RowSet {
         return files.stream().mapToLong(FileRef::rows).sum();
     }
 
+    /** The number of a file's first row. The file after the last starts at the end. */
+    public long firstRow(int file) {
+        return files.stream().limit(file).mapToLong(FileRef::rows).sum();
+    }
+
     public long recordBytes() {
         return files.stream().mapToLong(FileRef::recordBytes).sum();
     }

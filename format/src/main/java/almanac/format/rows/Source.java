@@ -20,6 +20,11 @@ public interface Source {
 
     void copy(long offset, byte[] target, int at, int length);
 
+    /** Up to where it has the bytes from that offset on. Only an {@link Excerpt} lacks any. */
+    default long heldUntil(long offset) {
+        return size();
+    }
+
     /** All its bytes, if they are in memory just now. They are only loaded ahead, in place of {@link #expect}. */
     default @Nullable MemorySegment inMemory() {
         return null;

@@ -13,9 +13,12 @@ public final class StripeCursor {
     private long number;
     private int nextOffset;
 
-    /** Reads the next row, unless the frame has no more. */
+    /** Rows that start before it are sure to be held whole. */
+    private int endOffset;
+
+    /** Reads the next row, unless the frame has no more here. */
     public boolean next(UnpackedRow row) {
-        if (in == null || nextOffset == in.frame().rowBytes()) {
+        if (in == null || nextOffset >= endOffset) {
             return false;
         }
         nextOffset = reader.read(in, nextOffset, in.frame().codec().fields(), row.cleared());
@@ -25,7 +28,7 @@ public final class StripeCursor {
 
     /** Moves to the next row if it is plain to see, without unpacking it, that it is like that row of a chunk. */
     public boolean nextIfLike(Heads chunk, int row) {
-        if (in == null || !in.frame().isEven() || nextOffset == in.frame().rowBytes()) {
+        if (in == null || !in.frame().isEven() || nextOffset >= endOffset) {
             return false;
         }
         int end = nextOffset + in.frame().longestRow();
@@ -47,5 +50,9 @@ public final class StripeCursor {
         in = frame;
         number = row;
         nextOffset = offsetOfNext;
+        int held = frame.heldUntil(offsetOfNext);
+        endOffset = held >= frame.frame().rowBytes()
+                ? frame.frame().rowBytes()
+                : held - frame.frame().longestRow() + 1;
     }
 }

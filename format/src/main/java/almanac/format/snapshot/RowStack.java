@@ -21,6 +21,11 @@ public record RowStack(List<Layer> layers, RowSet rowSet) {
         return new RowStack(Table.layers(edits, file), file.rowSet());
     }
 
+    /** The same, in at least so many shards. */
+    public RowStack splitInto(int shards) {
+        return new RowStack(layers, rowSet.inShards(Math.max(shards, rowSet.shards())));
+    }
+
     /** Counts a key once for each place that has it. */
     public long storedRows() {
         return rowSet.rows()

@@ -3,6 +3,7 @@ package almanac.format.view;
 import static java.util.Objects.requireNonNull;
 
 import almanac.format.bytes.Encoder;
+import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileLayout;
 import almanac.format.keyed.MergeCursor;
@@ -40,6 +41,11 @@ public final class Overlay {
             }
         }
         return values;
+    }
+
+    /** The same for one key. */
+    public static @Nullable Value newest(List<OpenLayer> layers, Key key) {
+        return newest(layers, new long[] {key.hash()}, _ -> key.bytes())[0];
     }
 
     /** For each record, whether any of the layers has its key. */

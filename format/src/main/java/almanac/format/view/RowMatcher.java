@@ -2,7 +2,6 @@ package almanac.format.view;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.codec.Chunk;
 import almanac.format.codec.Heads;
@@ -10,11 +9,11 @@ import almanac.format.codec.Stripes;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Value;
 import almanac.format.rows.IndexedRows;
-import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSearch;
 import almanac.format.rows.StripeCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +60,8 @@ public final class RowMatcher {
         this.repeatsKeys = rows.repeatsKeys();
     }
 
-    /** Tells of the rows that match, at the latest by {@link #finish}, and adds the others to the packer. */
-    public void match(Chunk chunk, Matches matches, RowPacker others) {
+    /** Tells of the rows that match, at the latest by {@link #finish}, and hands over the others. */
+    public void match(Chunk chunk, Matches matches, ObjIntConsumer<Chunk> others) {
         Heads heads = new Heads(chunk);
         for (int from = 0; from < chunk.rows(); from += ROWS_PER_PASS) {
             int first = from;
@@ -78,7 +77,7 @@ public final class RowMatcher {
             strays = 0;
             for (int at = 0; at < hashes.length; at++) {
                 if (!match(chunk, heads, first + at, hashes[at], changed[at], matches)) {
-                    others.add(chunk, first + at);
+                    others.accept(chunk, first + at);
                 }
             }
             isInOrder = strays <= hashes.length / 4;
@@ -89,11 +88,6 @@ public final class RowMatcher {
         for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
             startOver(stripe, 0, matches);
         }
-    }
-
-    /** The number of the row that stands for a key, or -1 if the row files lack it. */
-    public long rowOf(Key key) {
-        return search.find(key.hash(), key.bytes(), 0, key.bytes().length) ? search.number() : -1;
     }
 
     private boolean match(

@@ -12,15 +12,21 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
+import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.StoredRows;
 import almanac.format.view.PartialLookup;
+import almanac.format.view.RowMatcher;
 import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -98,6 +104,60 @@ class ExcerptTest {
                         .isInstanceOf(MissingShardException.class);
             }
         }
+    }
+
+    @Property(seed = "1", tries = 60)
+    void holdersMatchAFrameAndNameRowsAsAWholeCopyDoes(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        var chunks = AnyRows.chunks(random, 1 + random.nextInt(4), 1 << random.nextInt(13));
+        Loaded whole = new Loaded(chunks, seed, 0);
+        int shards = 2 << random.nextInt(8);
+        StripeSet some = StripeSet.ofShards(random.ints(4, 0, shards).boxed().toList(), shards);
+        List<StripeSet> shares = List.of(some, StripeSet.ALL.without(some));
+        RowPacker packer = new Packing(whole.hash).packer();
+        packer.add(AnyRows.chunk(chunks.getFirst()));
+        PackedFrame frame = packer.take().frames().getFirst();
+        long[] numbers = LongStream.range(0, whole.set.firstRow(1))
+                .filter(_ -> random.nextInt(4) > 0)
+                .toArray();
+        Set<Long> matched = new TreeSet<>();
+        List<Long> named = new ArrayList<>();
+
+        for (FramePart part : FramePart.of(frame, shares)) {
+            Holder holder = new Holder(whole, shards, part.stripes(), 0);
+            matched.addAll(matches(holder.view(whole.hash), part::read));
+            long[] own = holder.rows.all().amongStripes(0, numbers, part.stripes());
+            assertThat(holder.rows.all().keysOf(own))
+                    .containsExactlyElementsOf(whole.rows.all().keysOf(own));
+            LongStream.of(own).forEach(named::add);
+        }
+
+        assertThat(named.stream().sorted())
+                .containsExactlyElementsOf(LongStream.of(numbers).boxed().toList());
+        if (!whole.rows.repeatsKeys()) {
+            assertThat(matched).hasSize(frame.frame().rows()).isEqualTo(matches(whole.view(), frame::read));
+        }
+    }
+
+    private static Set<Long> matches(TableView previous, StoredRows.Batches rows) {
+        Set<Long> numbers = new TreeSet<>();
+        RowMatcher.Matches matches = new RowMatcher.Matches() {
+            @Override
+            public void add(long first, long end) {
+                LongStream.range(first, end).forEach(numbers::add);
+            }
+
+            @Override
+            public void replace(long row) {}
+        };
+        RowMatcher matcher = new RowMatcher(previous);
+        rows.forEach(records -> {
+            ChunkBuffer chunk = new ChunkBuffer();
+            chunk.addAll(records);
+            matcher.match(chunk.chunk(), matches, (_, _) -> {});
+        });
+        matcher.finish(matches);
+        return numbers;
     }
 
     @Example

@@ -58,7 +58,7 @@ class RowMatcherTest {
         RowMatcher matcher = new RowMatcher(previous.view());
         RowPacker others = new Packing(previous.hash).packer();
 
-        matcher.match(AnyRows.chunk(after), matches, others);
+        matcher.match(AnyRows.chunk(after), matches, others::add);
         matcher.finish(matches);
 
         Set<List<String>> old = Set.copyOf(before);
