@@ -64,7 +64,7 @@ export function access() {
     await button("New token").click();
     await page.getByLabel("Name").fill("helpdesk");
     await page.getByLabel("Access").selectOption("edit");
-    await page.getByRole("dialog").getByLabel("Tables").fill(name);
+    await page.getByRole("textbox", { name: "Tables" }).fill(name);
     await page.getByLabel("Expires").selectOption("86400");
     await button("Issue").click();
     const secret = await page.getByRole("dialog", { name: "Copy the token now" }).getByLabel("Token").inputValue();

@@ -1,6 +1,6 @@
 // Looks for a text in every cell of a large table, a stretch at a time.
 
-import { readPage } from "./api.js";
+import { read } from "./api.js";
 import { keyOf } from "./keys.js";
 
 export const READS_PER_STRETCH = 10;
@@ -38,10 +38,12 @@ export async function searchOn(table, query, soFar, enough, outdated) {
     outdated.throwIfAborted();
     const { keys = [], reads = 0, cursor = null } = search ?? {};
     /** @type {RowPage} */
-    const page = await readPage(`${table.path}/rows`, "rows", {
-      contains: query,
-      cursor,
-      limit: enough.keys - keys.length,
+    const page = await read(`${table.path}/rows`, {
+      query: {
+        contains: query,
+        cursor,
+        limit: enough.keys - keys.length,
+      },
     });
     search = {
       keys: [...keys, ...page.rows.map((row) => keyOf(page, row))],
