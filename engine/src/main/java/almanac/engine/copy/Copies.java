@@ -13,7 +13,6 @@ import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
-import almanac.engine.storage.Residence;
 import almanac.engine.storage.Residences;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.CorruptFileException;
@@ -42,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
 
+    private static final long WAKE_MILLIS = 1000;
     private static final int MOST_STUCK = 1000;
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
@@ -62,6 +62,7 @@ public final class Copies {
     private final StagedFiles staged;
     private final Residences residences;
     private final HotFiles hot;
+    private final Dormancy dormancy;
     private final CachedRows cached;
     private final NavigableSet<TableName> failedReads =
             new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
@@ -83,11 +84,12 @@ public final class Copies {
         this.files = files;
         this.freshness = new Freshness(scheduler, catalog);
         this.awaited = new AwaitedVersions(scheduler);
-        this.hot = new HotFiles(scheduler, disk.memory(), copies.all(), 4 * settings.cacheBytes());
+        this.hot = new HotFiles(scheduler, disk.memory(), copies.all());
         this.cached = new CachedRows(disk.memory().rows());
         Loads loads = new Loads(
                 files, freshness, awaited, hot, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
-        this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads);
+        this.dormancy = new Dormancy(disk, files, copies);
+        this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads, dormancy);
         this.reshares = new Reshares(catalog, copies, files, follower);
         this.readiness = new Readiness(disk);
         this.staged = new StagedFiles(catalog, files);
@@ -108,6 +110,7 @@ public final class Copies {
         calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start();
         hot.start();
+        dormancy.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
     }
@@ -138,12 +141,8 @@ public final class Copies {
         return disk.waits();
     }
 
-    public long bytesIn(Residence.Place place) {
-        return scheduler.computed(() -> copies.all().stream()
-                .flatMap(copy -> copy.parts().stream())
-                .filter(part -> part.files().place() == place)
-                .mapToLong(part -> part.files().bytes())
-                .sum());
+    public Tally tally() {
+        return hot.tally();
     }
 
     public CachedRows cachedRows() {
@@ -156,7 +155,35 @@ public final class Copies {
     }
 
     public int count() {
-        return copies.all().size();
+        return copies.all().size() + dormancy.count();
+    }
+
+    public int dormantCount() {
+        return dormancy.count();
+    }
+
+    /** Sets how many copies the heap has room for. The others become dormant. */
+    public void keepAwake(int most) {
+        dormancy.keepAwake(most);
+    }
+
+    /** Whether it is dormant, or on its way back. */
+    public boolean needsWaking(TableName name) {
+        Copy copy = copies.get(name);
+        return copy == null ? dormancy.has(name) : copy.sleeper != null;
+    }
+
+    /** Returns once the copy no longer {@link #needsWaking}, or the disk has taken too long. */
+    public void wake(TableName name) {
+        if (dormancy.has(name)) {
+            dormancy.awaitRoom();
+            follower.wake(name);
+        }
+        Copy copy = copies.get(name);
+        if (copy != null) {
+            copy.heat.touch();
+            copy.published.awaitUntil(scheduler, () -> copy.sleeper == null, WAKE_MILLIS);
+        }
     }
 
     /** How long ago the least fresh of the loaded copies was known to be current. Barriers alone leave up to 0.5 s. */
@@ -173,6 +200,7 @@ public final class Copies {
         return follower.behind().stream().limit(limit).map(this::describe).toList();
     }
 
+    /** Null if it is dormant too. Any thread. */
     public @Nullable Copy get(TableName name) {
         return copies.get(name);
     }
@@ -194,7 +222,8 @@ public final class Copies {
     /** Waits for a copy to reach a version or to be gone, and returns it as it is then. */
     public @Nullable Copy await(TableName name, long version, long millis) {
         long deadline = scheduler.monotonicMillis() + millis;
-        catalog.awaitUntil(() -> copies.get(name) != null, millis);
+        wake(name);
+        catalog.awaitUntil(() -> copies.get(name) != null, deadline - scheduler.monotonicMillis());
         Copy copy = copies.get(name);
         if (copy != null) {
             BooleanSupplier reached = () -> {
@@ -267,7 +296,7 @@ public final class Copies {
         return new Capacity(
                 disk.isSound() ? disk.usableBytes() : 0,
                 disk.memory().holdableBytes(),
-                Stream.of(Residence.Place.values()).mapToLong(this::bytesIn).sum(),
+                tally().bytes(),
                 Stream.concat(reshares.tooLarge().stream(), unloaded)
                         .limit(MOST_STUCK)
                         .map(TableName::toString)

@@ -52,6 +52,9 @@ public final class Copy {
     /** Whether other shards of its file are open, which its next load takes on even if the pointer hasn't moved. */
     boolean hasNewShare;
 
+    /** What it had when it was dormant, until that is back. */
+    Dormancy.@Nullable Sleeper sleeper;
+
     /** When it last fell behind its pointer. */
     public long behindSinceMillis;
 

@@ -13,9 +13,11 @@ import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.rows.IndexedRows;
+import almanac.format.view.RangeFilter;
 import almanac.format.view.TableView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,17 @@ public record CopyFiles(
         }
     }
 
-    List<Copy.Part> partsOf(TableView view) {
+    /** For a view whose files have been acquired. */
+    CopyState.Loaded loaded(long generation, TableView view, HeldBase base, Map<FileRef, KeyedFile> files) {
+        RangeFilter ranges = view.ranges();
+        long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
+        for (KeyedFile file : files.values()) {
+            heapBytes += file.pages() != null ? 0 : file.bytes().byteSize();
+        }
+        return new CopyState.Loaded(generation, view, base, Map.copyOf(files), partsOf(view), heapBytes);
+    }
+
+    private List<Copy.Part> partsOf(TableView view) {
         List<Copy.Part> parts = new ArrayList<>();
         for (OpenLayer layer : view.layers()) {
             for (KeyedFile file : layer.files()) {

@@ -44,6 +44,7 @@ final class FirstLoads {
     static void run(
             Scheduler scheduler,
             Iterator<Copy> copies,
+            Runnable awaitRoom,
             Function<Copy, PropagationWorkflow> start,
             Consumer<Copy> afterwards) {
         Tasks.forEach(scheduler, BATCHES_AT_ONCE, BATCHES_AT_ONCE, _ -> {
@@ -62,6 +63,7 @@ final class FirstLoads {
                     scheduler.await(read).ifPresent(workflow -> Tasks.attempt("propagate", workflow::run));
                 }
                 batch.forEach(afterwards);
+                awaitRoom.run();
             }
         });
     }

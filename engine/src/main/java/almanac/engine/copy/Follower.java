@@ -38,6 +38,7 @@ final class Follower {
     private final HeldCopies copies;
     private final Freshness freshness;
     private final Loads loads;
+    private final Dormancy dormancy;
     /** Tables that are placed here but don't exist, as after a drop. No other needs a new copy when its pointer moves. */
     private final Set<TableName> vacant = new HashSet<>();
 
@@ -51,7 +52,9 @@ final class Follower {
             Holders holders,
             HeldCopies copies,
             Freshness freshness,
-            Loads loads) {
+            Loads loads,
+            Dormancy dormancy) {
+        this.dormancy = dormancy;
         this.self = self;
         this.scheduler = scheduler;
         this.catalog = catalog;
@@ -92,6 +95,13 @@ final class Follower {
         follow(copy.name, true);
     }
 
+    /** Begins to bring a copy back, if it is dormant. */
+    void wake(TableName name) {
+        if (dormancy.has(name)) {
+            follow(name, false);
+        }
+    }
+
     private void passBarrier() {
         freshness.passBarrier();
         if (phase == Phase.BEFORE_BARRIER) {
@@ -103,11 +113,11 @@ final class Follower {
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
         Iterator<Copy> all = holders.tablesOf(self)
-                .filter(name -> copies.get(name) == null)
+                .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))
                 .filter(Objects::nonNull)
                 .iterator();
-        FirstLoads.run(scheduler, all, loads::begin, this::carryOn);
+        FirstLoads.run(scheduler, all, dormancy::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
     }
 
@@ -121,6 +131,7 @@ final class Follower {
     /** Every commit comes through here, so it reads the mirror as little as it can. */
     private void follow(TableName name, boolean placementChanged) {
         Copy copy = copies.get(name);
+        copy = copy != null ? copy : dormancy.rouse(name);
         if (copy == null && !placementChanged && hasListed() && !vacant.contains(name)) {
             return;
         }
@@ -128,6 +139,7 @@ final class Follower {
                 || holders.all(name).contains(self);
         Copy lagging = fallBehind(name, holds);
         if (lagging != null) {
+            lagging.heat.touch();
             carryOn(lagging);
         }
     }
@@ -146,7 +158,8 @@ final class Follower {
         }
         if (wanted == null || isOfFormerTenant(copy)) {
             TableView last = copy.view();
-            copies.noteAnswered(name, last == null ? 0 : last.version());
+            copies.noteAnswered(
+                    name, last != null ? last.version() : copy.sleeper != null ? copy.sleeper.version() : 0);
             copy.withdraw();
         }
         copy.wanted = wanted;
@@ -160,7 +173,10 @@ final class Follower {
 
     /** A mirror that lags may jump over a tenant's deletion, straight to the tables of the next one with that name. */
     private boolean isOfFormerTenant(Copy copy) {
-        return copy.wanted != null && copy.wanted.generation() < Tenant.generation(catalog, copy.name.tenant());
+        long generation = copy.wanted != null
+                ? copy.wanted.generation()
+                : copy.sleeper != null ? copy.sleeper.generation() : Long.MAX_VALUE;
+        return generation < Tenant.generation(catalog, copy.name.tenant());
     }
 
     private @Nullable Versioned<Pointer> existing(TableName name) {
@@ -181,6 +197,9 @@ final class Follower {
     }
 
     private void catchUp(Copy copy) {
+        if (copy.sleeper != null) {
+            dormancy.restore(copy);
+        }
         loads.catchUp(copy);
         if (copy.wanted == null) {
             copies.remove(copy);

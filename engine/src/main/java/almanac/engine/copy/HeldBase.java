@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.KeyHash;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
@@ -19,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class HeldBase {
     /** Is decoded when it is needed, and kept until the collector takes it. */
     private static final class Spilled implements Supplier<Base> {
-        private final FileRef file;
+        private final long check;
         private final MemorySegment stored;
         private volatile WeakReference<@Nullable Base> decoded = new WeakReference<>(null);
 
-        Spilled(FileRef file, MemorySegment stored) {
-            this.file = file;
+        Spilled(long check, MemorySegment stored) {
+            this.check = check;
             this.stored = stored;
         }
 
@@ -33,7 +36,9 @@ final class HeldBase {
             Base base = decoded.get();
             if (base == null) {
                 byte[] bytes = stored.toArray(ValueLayout.JAVA_BYTE);
-                file.verify(MemorySegment.ofArray(bytes));
+                if (CHECK.of(bytes) != check) {
+                    throw new CorruptFileException("a table's base on the disk fails its check");
+                }
                 base = Base.decode(bytes);
                 decoded = new WeakReference<>(base);
             }
@@ -44,26 +49,55 @@ final class HeldBase {
     /** A base of this size would save little on the disk. */
     private static final int SHORT_BYTES = 1024;
 
+    private static final KeyHash CHECK = new KeyHash(0);
+
     final long version;
     final long heapBytes;
 
+    private final long decodedBytes;
     private final FileRef file;
     private final Supplier<Base> base;
 
-    private HeldBase(Table table, long heapBytes, Supplier<Base> base) {
-        this.version = table.base().version();
-        this.file = table.snapshot().base();
+    private HeldBase(FileRef file, long version, long heapBytes, long decodedBytes, Supplier<Base> base) {
+        this.version = version;
+        this.file = file;
         this.heapBytes = heapBytes;
+        this.decodedBytes = decodedBytes;
         this.base = base;
     }
 
     /** {@code stored} is the file of the table's base. Tasks only. */
     static HeldBase of(Scheduler scheduler, OpenFiles files, Table table, byte[] stored) {
-        Base base = table.base();
-        long bytes = table.baseHeapBytes();
+        return of(scheduler, files, table.snapshot().base(), table.base(), table.baseHeapBytes(), stored);
+    }
+
+    /** Reads what {@link #encode} wrote. Tasks only. */
+    static HeldBase decode(Scheduler scheduler, OpenFiles files, Decoder in) {
+        FileRef file = FileRef.decode(in);
+        long bytes = in.number();
+        byte[] stored = in.bytes();
+        return of(scheduler, files, file, Base.decode(stored), bytes, stored);
+    }
+
+    private static HeldBase of(
+            Scheduler scheduler, OpenFiles files, FileRef file, Base base, long bytes, byte[] stored) {
         return bytes <= SHORT_BYTES || files.fitsOnHeap(bytes)
-                ? new HeldBase(table, bytes, () -> base)
-                : new HeldBase(table, 0, new Spilled(table.snapshot().base(), scheduler.await(files.spill(stored))));
+                ? new HeldBase(file, base.version(), bytes, bytes, () -> base)
+                : new HeldBase(
+                        file,
+                        base.version(),
+                        0,
+                        bytes,
+                        new Spilled(CHECK.of(stored), scheduler.await(files.spill(stored))));
+    }
+
+    void encode(Encoder out) {
+        file.encode(out);
+        out.number(decodedBytes).bytes(get().encode().inlineBytes());
+    }
+
+    int storedBytes() {
+        return file.length();
     }
 
     /** Throws {@link CorruptFileException} if the disk has damaged it. */

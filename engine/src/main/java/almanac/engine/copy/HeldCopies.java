@@ -41,6 +41,11 @@ final class HeldCopies {
         noteAnswered(copy.name, copy.relayedVersion);
     }
 
+    /** For one that stays on this node, at a version no lower than any that it has answered with. */
+    void forget(Copy copy) {
+        copies.remove(copy.name);
+    }
+
     long floor(TableName name) {
         Copy copy = copies.get(name);
         return copy != null ? copy.relayedVersion : floors.getOrDefault(name, 0L);

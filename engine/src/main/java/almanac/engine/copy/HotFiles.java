@@ -17,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
  * are smaller than its rows, and so come first. See journal/more-than-memory.md. Tasks only.
  */
 final class HotFiles {
-    private static final long ROUND_MILLIS = 1000;
-
     /** A large upload can turn the system's cache over within a round, so it looks this often whether all still fits. */
     private static final long LOOK_MILLIS = 50;
 
@@ -35,23 +33,21 @@ final class HotFiles {
     private final Scheduler scheduler;
     private final FileMemory memory;
     private final Collection<Copy> copies;
-    private final long heapBytes;
     private final Set<Residence> held = new LinkedHashSet<>();
     private final Set<Residence> coming = new HashSet<>();
     private boolean wasScarce;
+    private Tally tally = Tally.NONE;
 
-    /** @param heapBytes for the files that have no mapping of their own */
-    HotFiles(Scheduler scheduler, FileMemory memory, Collection<Copy> copies, long heapBytes) {
+    HotFiles(Scheduler scheduler, FileMemory memory, Collection<Copy> copies) {
         this.scheduler = scheduler;
         this.memory = memory;
         this.copies = copies;
-        this.heapBytes = heapBytes;
     }
 
     void start() {
         scheduler.start("hold busy tables", () -> {
             while (true) {
-                long endMillis = scheduler.monotonicMillis() + ROUND_MILLIS;
+                long endMillis = scheduler.monotonicMillis() + Heat.ROUND_MILLIS;
                 move(endMillis);
                 while (scheduler.monotonicMillis() < endMillis) {
                     scheduler.sleep(LOOK_MILLIS);
@@ -59,12 +55,17 @@ final class HotFiles {
                         move(endMillis);
                     }
                 }
-                scheduler.computed(() -> {
+                tally = scheduler.computed(() -> {
                     copies.forEach(copy -> copy.heat.endRound());
-                    return true;
+                    return Tally.of(copies);
                 });
             }
         });
+    }
+
+    /** As of the last round. */
+    Tally tally() {
+        return tally;
     }
 
     /** Holds the small files among a hot copy's next, before lookups meet them. The next round counts them. */
@@ -110,11 +111,9 @@ final class HotFiles {
         claims.sort(Comparator.comparingDouble(Claim::worth).reversed());
         List<Claim> chosen = new ArrayList<>();
         long room = memory.holdableBytes();
-        long heapRoom = heapBytes;
         for (Claim claim : claims) {
-            long bytes = claim.files().bytes();
-            if (claim.files().isSpilled() ? (heapRoom -= bytes) >= 0 : bytes <= room) {
-                room -= claim.files().isSpilled() ? 0 : bytes;
+            if (claim.files().bytes() <= room) {
+                room -= claim.files().bytes();
                 chosen.add(claim);
             }
         }

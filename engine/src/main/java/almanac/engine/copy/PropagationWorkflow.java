@@ -20,7 +20,6 @@ import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
-import almanac.format.view.RangeFilter;
 import almanac.format.view.TableView;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -236,14 +235,8 @@ final class PropagationWorkflow {
     }
 
     private void publish(HeldBase base, TableView view, Map<FileRef, KeyedFile> files) {
-        List<Copy.Part> parts = from.partsOf(view);
-        hot.prepare(copy, parts);
-        RangeFilter ranges = view.ranges();
-        long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
-        for (KeyedFile file : files.values()) {
-            heapBytes += file.pages() != null ? 0 : file.bytes().byteSize();
-        }
-        CopyState.Loaded next = new CopyState.Loaded(generation, view, base, Map.copyOf(files), parts, heapBytes);
+        CopyState.Loaded next = from.loaded(generation, view, base, files);
+        hot.prepare(copy, next.parts());
         copy.publish(next);
         from.moveOn(held, next);
         copy.currentAsOfMillis = asOfMillis;

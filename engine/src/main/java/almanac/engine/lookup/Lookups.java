@@ -206,6 +206,9 @@ public final class Lookups {
         }
         losses.refuse(lookup.table(), lookup.minVersion());
         absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
+        if (own != null) {
+            own.wake(lookup.table());
+        }
         long floor = copies == null ? 0 : copies.floor(lookup.table());
         if (floor > lookup.minVersion()) {
             try {

@@ -115,6 +115,16 @@ final class OwnCopies {
         }));
     }
 
+    /** In the tenant's turn, so that one with many dormant tables keeps no other's waiting. */
+    void wake(TableName table) {
+        if (copies.needsWaking(table)) {
+            budget.inDiskTurn(table.tenant(), () -> {
+                copies.wake(table);
+                return true;
+            });
+        }
+    }
+
     boolean isCold(Copy copy) {
         return copies.isOnDisk(copy) || copy.warmth.isCold(disk);
     }
@@ -141,6 +151,7 @@ final class OwnCopies {
             Lookups.chargeTask(charge, lookup.keys());
             long waitEndMillis = node.nowMillis() + lookup.waitMillis();
             awaitTenant(lookup);
+            wake(lookup.table());
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
                 Answer light = awaitLight(

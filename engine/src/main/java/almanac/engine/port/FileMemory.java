@@ -27,8 +27,15 @@ public interface FileMemory {
     /** The files may have been released meanwhile. */
     void letGo(List<MemorySegment> files);
 
-    /** Reads what was {@linkplain MappedFiles#spill spilled} back to the heap. */
-    CompletableFuture<byte[]> read(MemorySegment spilled);
+    /**
+     * Copies what was {@linkplain MappedFiles#spill spilled} to such memory, where it stays readable for as long as it is reachable.
+     * Unless it fails, it is matched by one {@link #letGoOfCopy}.
+     *
+     * @param isNew whether it was written just now, so that a little can be read on this thread
+     */
+    CompletableFuture<MemorySegment> holdCopy(MemorySegment spilled, boolean isNew);
+
+    void letGoOfCopy(MemorySegment copy);
 
     /** As {@link almanac.format.keyed.Pages#request}. */
     void request(MemorySegment file, long offset, int length);

@@ -63,6 +63,8 @@ public interface MappedFiles {
 
     FileMemory memory();
 
+    Shelf shelf();
+
     /** False while the disk fails, and for a while after. Any thread. */
     boolean isSound();
 

@@ -70,6 +70,11 @@ public final class OpenFiles {
                 file, () -> file.length() < heapBytes || mapped.size() >= MAX_MAPS ? read(file) : map(file, route));
     }
 
+    /** The same for a small file whose bytes are at hand. */
+    public CompletableFuture<KeyedFile> acquire(FileRef file, byte[] bytes) {
+        return file.address() instanceof Address.Stored ? open.acquire(file, () -> keep(bytes)) : keep(bytes);
+    }
+
     /** Unless it returns null, it is matched by one {@link #release}. */
     @Nullable
     KeyedFile acquireIfOpen(FileRef file) {

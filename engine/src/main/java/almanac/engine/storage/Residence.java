@@ -26,7 +26,6 @@ public final class Residence implements Pages {
     }
 
     private static final int PAGE_BYTES = 4096;
-    private static final int FEW_BYTES = 256 << 10;
     private static final AtomicLong IDS = new AtomicLong();
 
     /** No other has it. */
@@ -36,7 +35,7 @@ public final class Residence implements Pages {
     private final List<MemorySegment> files = new ArrayList<>(1);
     private long bytes;
 
-    /** Null unless it is one file without a mapping of its own, which is held on the heap. */
+    /** Null unless it is one file without a mapping of its own, which is held as a copy. */
     private @Nullable KeyedFile spilled;
 
     private volatile boolean held;
@@ -78,18 +77,15 @@ public final class Residence implements Pages {
     /**
      * Unless it fails, it is matched by one {@link #letGo}.
      *
-     * @param isNew whether it was written just now, so that a small file can be read on this thread
+     * @param isNew as for {@link FileMemory#holdCopy}
      */
     public CompletableFuture<?> hold(boolean isNew) {
         KeyedFile small = spilled;
         if (small == null) {
             return memory.hold(files).thenRun(() -> held = true);
         }
-        CompletableFuture<byte[]> read = isNew && bytes <= FEW_BYTES
-                ? CompletableFuture.completedFuture(files.getFirst().toArray(ValueLayout.JAVA_BYTE))
-                : memory.read(files.getFirst());
-        return read.thenAccept(copy -> {
-            small.readFrom(MemorySegment.ofArray(copy));
+        return memory.holdCopy(files.getFirst(), isNew).thenAccept(copy -> {
+            small.readFrom(copy);
             held = true;
         });
     }
@@ -99,6 +95,7 @@ public final class Residence implements Pages {
         if (spilled == null) {
             memory.letGo(files);
         } else {
+            memory.letGoOfCopy(spilled.bytes());
             spilled.readFrom(files.getFirst());
         }
     }

@@ -57,6 +57,11 @@ public final class Crowding {
         return RECORD_BYTES * records + (long) COPY_BYTES * copies;
     }
 
+    /** How many copies may be awake beside the map's records, with slack before the node is full. Tasks only. */
+    public static int roomForCopies(Node node, HeapShares heap) {
+        return Math.clamp((heap.tableBytes() - heldBytes(node, 0)) * 3 / 4 / COPY_BYTES, 0, Integer.MAX_VALUE);
+    }
+
     /** Whether the node has said that it can take no more copies. Any thread. */
     public static boolean isFull(Node node, String other) {
         return node.catalog().has(Full.FAMILY.key(other));

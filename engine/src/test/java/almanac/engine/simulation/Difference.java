@@ -58,6 +58,26 @@ record Difference(
                         restart(cluster.machines);
                     },
                     (_, _) -> {}),
+            new Difference(
+                    "dormant copies",
+                    (_, _) -> {},
+                    (cluster, _) -> {
+                        cluster.machines.forEach(machine -> machine.mostAwake = 0);
+                        restart(cluster.machines);
+                    },
+                    (cluster, dice) -> cluster.outside.sleep(dice.chance(0.3) ? 5000 : 0)),
+            new Difference(
+                    "small files that don't fit the memory",
+                    (setup, _) -> {
+                        setup.inlineBytes = 100;
+                        setup.inlineMergeBytes = 100;
+                        setup.cacheBytes = 2000;
+                    },
+                    (cluster, dice) -> {
+                        cluster.machines.forEach(machine -> machine.fileMemoryBytes = dice.oneOf(0, 500));
+                        restart(cluster.machines);
+                    },
+                    (_, _) -> {}),
             fromTheStart("a bucket", (cluster, _) -> cluster.objects.becomeBucket(cluster)),
             // Unlike a story's weather it lasts, so it loses nothing: no read of a thousand slices would get through.
             fromTheStart(

@@ -5,6 +5,7 @@ import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Shelf;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
@@ -43,6 +44,9 @@ final class FakeDisk implements MappedFiles {
     boolean slow;
 
     boolean evicted;
+    final NavigableMap<Long, byte[]> shelved = new TreeMap<>();
+    boolean losesShelved;
+    private long lastSlot;
     int readsElsewhere;
     long spilledBytes;
 
@@ -180,6 +184,40 @@ final class FakeDisk implements MappedFiles {
     @Override
     public FakeMemory memory() {
         return memory;
+    }
+
+    @Override
+    public Shelf shelf() {
+        return new Shelf() {
+            @Override
+            public CompletableFuture<long[]> put(List<byte[]> things) {
+                return life.compute(() -> things.stream()
+                        .mapToLong(thing -> {
+                            shelved.put(++lastSlot, thing);
+                            return lastSlot;
+                        })
+                        .toArray());
+            }
+
+            @Override
+            public CompletableFuture<byte[]> take(long slot) {
+                return life.compute(() -> {
+                    byte[] thing = shelved.get(slot);
+                    erase(slot);
+                    if (losesShelved) {
+                        throw new CorruptFileException("it fails its checksum");
+                    }
+                    return thing;
+                });
+            }
+
+            @Override
+            public void erase(long slot) {
+                if (shelved.remove(slot) == null) {
+                    throw new AssertionError("slot " + slot + " is erased twice");
+                }
+            }
+        };
     }
 
     @Override

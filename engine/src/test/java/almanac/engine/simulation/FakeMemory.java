@@ -58,8 +58,16 @@ final class FakeMemory implements FileMemory {
     }
 
     @Override
-    public CompletableFuture<byte[]> read(MemorySegment spilled) {
-        return life.compute(() -> spilled.toArray(ValueLayout.JAVA_BYTE));
+    public CompletableFuture<MemorySegment> holdCopy(MemorySegment spilled, boolean isNew) {
+        return life.compute(() -> {
+            heldBytes += spilled.byteSize();
+            return MemorySegment.ofArray(spilled.toArray(ValueLayout.JAVA_BYTE));
+        });
+    }
+
+    @Override
+    public void letGoOfCopy(MemorySegment copy) {
+        heldBytes -= copy.byteSize();
     }
 
     /** It keeps the first rows that it is given. */

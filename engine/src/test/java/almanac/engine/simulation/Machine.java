@@ -29,6 +29,8 @@ final class Machine {
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
     /** A process takes it in when it starts. */
+    int mostAwake = Integer.MAX_VALUE;
+
     long fileMemoryBytes = Long.MAX_VALUE;
 
     long budgetBytes = BUDGET_BYTES;
@@ -72,6 +74,10 @@ final class Machine {
             cluster.fleet.enrol(this, node);
         }
         engine.start();
+        if (engine.copies() != null) {
+            Engine own = engine;
+            life.start("limit", () -> own.copies().keepAwake(mostAwake));
+        }
     }
 
     void crash() {

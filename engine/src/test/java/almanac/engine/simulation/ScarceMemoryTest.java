@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
-import almanac.engine.storage.Residence.Place;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import java.util.function.Consumer;
@@ -155,8 +154,8 @@ class ScarceMemoryTest {
         scene.send(scene.upload(OTHER, "", file(40, FIRST)));
         scene.cluster.within(5000, "it has both", () -> onLoop(node, TABLE) != null && onLoop(node, OTHER) != null);
         node.disk.memory.cachedRows = 0;
-        node.disk.memory.bytes =
-                scene.outside.await(node.serve(engine -> engine.copies().bytesIn(Place.CACHED))) * 3 / 4;
+        scene.outside.sleep(1500);
+        node.disk.memory.bytes = node.engine.copies().tally().cachedBytes() * 3 / 4;
         return node;
     }
 

@@ -57,6 +57,16 @@ public final class KeyedFile {
         return bytes;
     }
 
+    /** For a thread that may wait for the disk. */
+    public byte[] toArray() {
+        MemorySegment all = bytes;
+        if (pages != null && pages.isOnDisk()) {
+            pages.request(all, 0, (int) all.byteSize());
+            pages.await(all, 0, (int) all.byteSize());
+        }
+        return all.toArray(ValueLayout.JAVA_BYTE);
+    }
+
     /** Null if it is always in memory. */
     public @Nullable Pages pages() {
         return pages;

@@ -7,6 +7,7 @@ import almanac.engine.port.FileMemory;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Shelf;
 import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
@@ -81,6 +82,7 @@ public final class CopyFolder implements MappedFiles {
     private final CopyDisk disk;
     private final PackedFiles packed;
     private final SpillFile spillFile;
+    private final Shelf shelf;
 
     private final CompressingStore store;
     private final Neighbours neighbours;
@@ -133,6 +135,7 @@ public final class CopyFolder implements MappedFiles {
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
+        this.shelf = new ShelfFile(folder, disk);
         this.spillFile = new SpillFile(folder, disk, Duration.ofMinutes(5));
 
         this.mappings = new Mappings(disk, memory, upkeep, mostMappings);
@@ -231,6 +234,11 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public FileMemory memory() {
         return memory;
+    }
+
+    @Override
+    public Shelf shelf() {
+        return shelf;
     }
 
     @Override

@@ -1,13 +1,16 @@
 package almanac.server.copy;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.FileMemory;
 import almanac.engine.port.RowCache;
+import almanac.server.disk.Libc;
 import almanac.server.disk.Threads;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,9 @@ final class CopyMemory implements FileMemory {
 
     /** Linux may ignore the rest of a longer request. */
     private static final int READ_BYTES = 128 << 10;
+
+    private static final MethodHandle MALLOC = Libc.returningLong("malloc", JAVA_LONG);
+    private static final MethodHandle FREE = Libc.function("free", JAVA_LONG);
 
     /** One thread, so that memory is given back before it is taken again. */
     private final Executor mover = Threads.pool("copy-memory", 1);
@@ -141,12 +147,20 @@ final class CopyMemory implements FileMemory {
     }
 
     @Override
-    public CompletableFuture<byte[]> read(MemorySegment spilled) {
-        return Threads.submit(mover, () -> {
+    public CompletableFuture<MemorySegment> holdCopy(MemorySegment spilled, boolean isNew) {
+        return Threads.submit(isNew && spilled.byteSize() <= READ_BYTES ? Runnable::run : mover, () -> {
             request(spilled, 0, (int) spilled.byteSize());
             await(spilled, 0, (int) spilled.byteSize());
-            return spilled.toArray(ValueLayout.JAVA_BYTE);
+            MemorySegment copy = allocate(spilled.byteSize()).copyFrom(spilled);
+            heldBytes.addAndGet(copy.byteSize());
+            return copy;
         });
+    }
+
+    /** Until the collector frees it, it counts as other processes' memory does. */
+    @Override
+    public void letGoOfCopy(MemorySegment copy) {
+        heldBytes.addAndGet(-copy.byteSize());
     }
 
     @Override
@@ -172,5 +186,15 @@ final class CopyMemory implements FileMemory {
             throw new IllegalStateException("the file has been released");
         }
         return found;
+    }
+
+    /** Not from the arena's own allocator, whose limit is for the network's buffers. */
+    @SuppressWarnings("restricted")
+    private static MemorySegment allocate(long bytes) {
+        long address = Libc.call(MALLOC, bytes);
+        if (address == 0) {
+            throw ErrorCode.UNAVAILABLE.because("The system has no memory for a copy.");
+        }
+        return MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), _ -> Libc.call(FREE, address));
     }
 }

@@ -157,12 +157,7 @@ final class MappedFile {
     }
 
     private long call(MethodHandle function, Object... arguments) throws IOException {
-        long result;
-        try {
-            result = ((Number) function.invokeWithArguments(arguments)).longValue();
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
-        }
+        long result = Libc.call(function, arguments);
         if (result == -1) {
             throw new IOException("the system can't map " + path.getFileName());
         }

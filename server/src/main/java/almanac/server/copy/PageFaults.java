@@ -25,7 +25,9 @@ final class PageFaults implements DiskWaits {
     private static final int MAJOR_FAULTS = 9;
     private static final MethodHandle GETRUSAGE = Libc.function("getrusage", JAVA_INT, ADDRESS);
 
-    private final ExecutorService readers = Threads.pool("cold-read", READERS);
+    /** A scan keeps many of them busy, and must not take the cores of the lookups in memory. */
+    private final ExecutorService readers = Threads.pool(READERS, Threads.yielding("cold-read"));
+
     private static final ThreadLocal<long[]> OF_THREAD = ThreadLocal.withInitial(() -> new long[1]);
 
     /** The engine's tasks take turns on one thread of the system. */

@@ -143,7 +143,7 @@ final class SpillFile {
     }
 
     /** There are four sizes to each doubling. */
-    private static long slotBytes(int bytes) {
+    static long slotBytes(int bytes) {
         long step = Math.max(LEAST_SLOT_BYTES, Integer.highestOneBit(bytes) / 4);
         return Math.ceilDiv(bytes, step) * step;
     }

@@ -21,6 +21,15 @@ public final class Libc {
         return link(name, FunctionDescriptor.of(JAVA_LONG, arguments));
     }
 
+    /** For a function that is called seldom enough for its arguments to be boxed. */
+    public static long call(MethodHandle function, Object... arguments) {
+        try {
+            return ((Number) function.invokeWithArguments(arguments)).longValue();
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     private static MethodHandle link(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);

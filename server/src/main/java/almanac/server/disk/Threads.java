@@ -40,13 +40,12 @@ public final class Threads {
 
     /** Daemon threads, started as needed, behind a bounded queue. */
     public static ExecutorService pool(String name, int threads) {
+        return pool(threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+    }
+
+    public static ExecutorService pool(int threads, ThreadFactory factory) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                60,
-                SECONDS,
-                new LinkedBlockingQueue<>(MAX_WAITING_TASKS),
-                Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+                threads, threads, 60, SECONDS, new LinkedBlockingQueue<>(MAX_WAITING_TASKS), factory);
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -28,6 +28,9 @@ public final class MetricHelp {
             entry("erasure_pending_tables", "Purged or deleted tables whose bytes the cleaner has yet to erase"),
             entry("tls_seconds_left", "Until the first of the node's certificates, or its authority's, expires"),
             entry("serve_copies", "Tables of which the node has a copy"),
+            entry("serve_hot_copies", "Copies that are wholly in memory"),
+            entry("serve_cold_copies", "Copies that are read from the disk, in whole or in part"),
+            entry("serve_dormant_copies", "Idle small copies that are on the disk until they are asked for or changed"),
             entry("serve_held_bytes", "Of busy copies, held in the node's own memory because not all copies fit"),
             entry("serve_row_cache_bytes", "Of the heap, for the busiest rows of copies on the disk"),
             entry(

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.commit.Committer;
 import almanac.engine.copy.Copies;
+import almanac.engine.copy.Tally;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
 import almanac.engine.members.Checkup;
@@ -17,7 +18,6 @@ import almanac.engine.members.Reconciler;
 import almanac.engine.members.Wait;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Upload;
-import almanac.engine.storage.Residence;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
@@ -351,8 +351,18 @@ final class NodeStatus {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("copies", copies.count());
         status.put("lag_ms", copies.lagMillis());
-        status.put("held_bytes", copies.bytesIn(Residence.Place.HELD));
-        status.put("on_disk_bytes", copies.bytesIn(Residence.Place.ON_DISK));
+        Tally tally = copies.tally();
+        status.put("hot_copies", tally.hot());
+        status.put("cold_copies", tally.cold());
+        status.put("dormant_copies", copies.dormantCount());
+        status.put("held_bytes", tally.heldBytes());
+        status.put("on_disk_bytes", tally.onDiskBytes());
+        status.put(
+                "largest_idle",
+                tally.largestIdle().stream()
+                        .map(idle ->
+                                Map.of("table", idle.table(), "bytes", idle.bytes(), "idle_seconds", idle.seconds()))
+                        .toList());
         status.put("row_cache_bytes", copies.cachedRows().bytes());
         status.put("row_cache_hits", copies.cachedRows().hits());
         status.put("row_cache_misses", copies.cachedRows().misses());

@@ -208,9 +208,12 @@ public final class RunningNode implements AutoCloseable {
         });
         engine.start();
         Copies copies = engine.copies();
-        IntSupplier copyCount = copies == null ? () -> 0 : copies::count;
+        IntSupplier copyCount = copies == null ? () -> 0 : () -> copies.count() - copies.dormantCount();
         Crowding.watch(shared, copyCount, heap.heapBytes());
         Tasks.repeat(scheduler, "size the budget", BUDGET_CHECK_MILLIS, () -> {
+            if (copies != null) {
+                copies.keepAwake(Crowding.roomForCopies(shared, heap));
+            }
             long tableBytes = Crowding.heldBytes(shared, copyCount.getAsInt());
             engine.budget().resize(budgetBytes(cluster, heap, tableBytes, ListedObjects.count(storeService)));
         });

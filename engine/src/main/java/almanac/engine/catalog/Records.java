@@ -1,0 +1,218 @@
+package almanac.engine.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+
+import almanac.format.bytes.Address;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mirror's records. Nearly all are tables' pointers and placements, so a table has one small entry for both, and its pointer
+ * isn't kept decoded. Any thread may read, and tasks write.
+ */
+final class Records {
+    private static final String POINTERS = Pointer.FAMILY.prefix();
+    private static final String PLACEMENTS = Placement.FAMILY.prefix();
+
+    private static final class Stored {
+        final long generation;
+        final byte[] bytes;
+        volatile @Nullable Object decoded;
+
+        Stored(long generation, byte[] bytes) {
+            this.generation = generation;
+            this.bytes = bytes;
+        }
+    }
+
+    /** A record that is absent has generation 0. */
+    private static final class Table {
+        final String name;
+        final long pointerGeneration;
+        final byte @Nullable [] pointer;
+
+        /** Only of a pointer with its snapshot inside, which is equal to none but itself. */
+        final @Nullable Pointer decoded;
+
+        final long placementGeneration;
+        final Placements.@Nullable Alike placement;
+
+        Table(
+                String name,
+                long pointerGeneration,
+                byte @Nullable [] pointer,
+                @Nullable Pointer decoded,
+                long placementGeneration,
+                Placements.@Nullable Alike placement) {
+            this.name = name;
+            this.pointerGeneration = pointerGeneration;
+            this.pointer = pointer;
+            this.decoded = decoded;
+            this.placementGeneration = placementGeneration;
+            this.placement = placement;
+        }
+    }
+
+    final Placements placements = new Placements();
+
+    private final Map<String, Stored> others = new ConcurrentHashMap<>();
+    private final NavigableSet<String> otherKeys = new ConcurrentSkipListSet<>();
+    private final Map<String, Table> tables = new ConcurrentHashMap<>();
+
+    /** Null if tables are seldom listed. */
+    private final @Nullable NavigableSet<String> tableNames;
+
+    private int tableRecords;
+
+    Records(boolean listsTables) {
+        tableNames = listsTables ? new ConcurrentSkipListSet<>() : null;
+    }
+
+    /** The name in a table's record is the one string that is kept for it. */
+    <T> Versioned<T> read(Family<T> family, String name) {
+        boolean isPointer = family.prefix().equals(POINTERS);
+        if (!isPointer && !family.prefix().equals(PLACEMENTS)) {
+            return readOther(family, name);
+        }
+        Table table = tables.get(name);
+        if (table != null && isPointer && table.pointer != null) {
+            return new Versioned<>(
+                    family, table.name, table.pointerGeneration, valueOf(family, table.decoded, table.pointer));
+        }
+        if (table != null && !isPointer && table.placement != null) {
+            T value = valueOf(family, table.placement.decoded, table.placement.bytes);
+            return new Versioned<>(family, table.name, table.placementGeneration, value);
+        }
+        return new Versioned<>(family, name, 0, null);
+    }
+
+    /** 0 if it is absent. */
+    long generationOf(String key) {
+        String name = tableOf(key);
+        if (name == null) {
+            Stored stored = others.get(key);
+            return stored == null ? 0 : stored.generation;
+        }
+        Table table = tables.get(name);
+        return table == null ? 0 : key.startsWith(POINTERS) ? table.pointerGeneration : table.placementGeneration;
+    }
+
+    int size() {
+        return others.size() + tableRecords;
+    }
+
+    /** In order and lazily, from the first above {@code start + after}. Some may have no record in that family. */
+    Stream<String> names(Family<?> family, String start, String after) {
+        if (tableOf(family.prefix()) == null) {
+            String prefix = family.key(start);
+            return otherKeys.tailSet(prefix + after, false).stream()
+                    .takeWhile(key -> key.startsWith(prefix))
+                    .map(key -> key.substring(family.prefix().length()));
+        }
+        String before = start + after;
+        Stream<String> above = tableNames != null
+                ? tableNames.tailSet(before, false).stream()
+                : tables.keySet().stream()
+                        .filter(name -> name.compareTo(before) > 0)
+                        .sorted();
+        return above.takeWhile(name -> name.startsWith(start));
+    }
+
+    Stream<String> keys() {
+        Stream<String> ofTables = names(Pointer.FAMILY, "", "")
+                .flatMap(name -> Stream.of(PLACEMENTS + name, POINTERS + name))
+                .filter(key -> generationOf(key) > 0);
+        return Stream.concat(otherKeys.stream(), ofTables);
+    }
+
+    /** Null removes it. */
+    void put(String key, long generation, byte @Nullable [] bytes) {
+        String name = tableOf(key);
+        if (name != null) {
+            Table old = requireNonNullElse(tables.get(name), new Table(name, 0, null, null, 0, null));
+            long own = bytes == null ? 0 : generation;
+            replace(old, key.startsWith(POINTERS) ? withPointer(old, own, bytes) : withPlacement(old, own, bytes));
+        } else if (bytes == null) {
+            others.remove(key);
+            otherKeys.remove(key);
+        } else if (others.put(key, new Stored(generation, bytes)) == null) {
+            otherKeys.add(key);
+        }
+    }
+
+    private Table withPointer(Table old, long generation, byte @Nullable [] bytes) {
+        Pointer pointer = decode(bytes);
+        if (old.placement != null && exists(decode(old.pointer)) != exists(pointer)) {
+            placements.setExists(old.placement.bytes, exists(pointer));
+        }
+        boolean isInline = pointer != null && pointer.snapshot().address() instanceof Address.Inline;
+        return new Table(
+                old.name, generation, bytes, isInline ? pointer : null, old.placementGeneration, old.placement);
+    }
+
+    private Table withPlacement(Table old, long generation, byte @Nullable [] bytes) {
+        boolean exists = exists(decode(old.pointer));
+        Placements.Alike alike = bytes == null ? null : placements.add(bytes, exists);
+        if (old.placement != null) {
+            placements.remove(old.placement.bytes, exists);
+        }
+        return new Table(old.name, old.pointerGeneration, old.pointer, old.decoded, generation, alike);
+    }
+
+    private void replace(Table old, Table next) {
+        tableRecords += recordsIn(next) - recordsIn(old);
+        if (recordsIn(next) == 0) {
+            if (tables.remove(next.name) != null && tableNames != null) {
+                tableNames.remove(next.name);
+            }
+        } else if (tables.put(next.name, next) == null && tableNames != null) {
+            tableNames.add(next.name);
+        }
+    }
+
+    private <T> Versioned<T> readOther(Family<T> family, String name) {
+        Stored stored = others.get(family.key(name));
+        if (stored == null) {
+            return new Versioned<>(family, name, 0, null);
+        }
+        if (!family.staysDecoded()) {
+            return new Versioned<>(
+                    family, name, stored.generation, family.decoder().apply(stored.bytes));
+        }
+        Object value = stored.decoded;
+        if (value == null) {
+            value = family.decoder().apply(stored.bytes);
+            stored.decoded = value;
+        }
+        return new Versioned<>(family, name, stored.generation, family.type().cast(value));
+    }
+
+    private static int recordsIn(Table table) {
+        return (table.pointer == null ? 0 : 1) + (table.placement == null ? 0 : 1);
+    }
+
+    /** Null unless the key is of a pointer or a placement. */
+    private static @Nullable String tableOf(String key) {
+        return key.startsWith(POINTERS)
+                ? key.substring(POINTERS.length())
+                : key.startsWith(PLACEMENTS) ? key.substring(PLACEMENTS.length()) : null;
+    }
+
+    private static <T> T valueOf(Family<T> family, @Nullable Object decoded, byte[] bytes) {
+        return family.type().isInstance(decoded)
+                ? family.type().cast(decoded)
+                : family.decoder().apply(bytes);
+    }
+
+    private static @Nullable Pointer decode(byte @Nullable [] pointer) {
+        return pointer == null ? null : Pointer.FAMILY.decodeOrNull(pointer);
+    }
+
+    private static boolean exists(@Nullable Pointer pointer) {
+        return pointer != null && pointer.exists();
+    }
+}

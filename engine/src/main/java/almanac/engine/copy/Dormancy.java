@@ -1,0 +1,227 @@
+package almanac.engine.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.core.TableName;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.Scheduler;
+import almanac.engine.port.Shelf;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Signal;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.CorruptFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves idle small copies from the heap to the node's own disk, and back. A copy is dormant only at the mirror's pointer, since any
+ * change to its table's records wakes it, and waking needs no other node. See journal/dormant-copies.md. Tasks only.
+ */
+final class Dormancy {
+    /** So many stay awake however idle, since they take little. */
+    static final int FEW_COPIES = 1000;
+
+    /** A wake takes a read of the disk, so with room on the heap only a table this idle should pay for one. */
+    private static final int IDLE_ROUNDS = 300;
+
+    /** Longer than any lookup waits. */
+    private static final int LEAST_IDLE_ROUNDS = 3;
+
+    private static final long ROUND_MILLIS = 5000;
+    private static final long CROWDED_MILLIS = 200;
+    private static final long ROOM_MILLIS = 1000;
+    private static final int BATCH_COPIES = 500;
+    private static final int BATCH_BYTES = 2 << 20;
+    private static final int WAKES_AT_ONCE = 16;
+
+    /** All that the heap has of a dormant copy. */
+    record Sleeper(long generation, long version, long slot) {}
+
+    private record Idle(Copy copy, CopyState.Loaded loaded, int rounds) {}
+
+    private record Choice(List<Idle> idle, int sleepless) {}
+
+    private final Scheduler scheduler;
+    private final MappedFiles disk;
+    private final CopyFiles files;
+    private final HeldCopies copies;
+    private final Permits wakes;
+    private final Signal changed = new Signal();
+
+    /** By the very strings that the mirror has. */
+    private final Map<String, Sleeper> sleepers = new HashMap<>();
+
+    private int mostAwake = Integer.MAX_VALUE;
+
+    /** The copies that were too large to sleep, or loading, at the last look. */
+    private int sleepless;
+
+    Dormancy(MappedFiles disk, CopyFiles files, HeldCopies copies) {
+        this.scheduler = files.scheduler();
+        this.disk = disk;
+        this.files = files;
+        this.copies = copies;
+        this.wakes = new Permits(scheduler, WAKES_AT_ONCE);
+    }
+
+    void start() {
+        Tasks.repeat(scheduler, "put idle copies away", CROWDED_MILLIS, () -> {
+            changed.awaitUntil(scheduler, () -> excess() > 0, ROUND_MILLIS);
+            if (copies.all().size() > Math.min(FEW_COPIES, mostAwake)) {
+                int leastRounds = excess() > 0 ? 0 : IDLE_ROUNDS;
+                putAway(scheduler.computed(() -> choose(leastRounds)));
+            }
+        });
+    }
+
+    int count() {
+        return sleepers.size();
+    }
+
+    boolean has(TableName name) {
+        return !sleepers.isEmpty() && sleepers.containsKey(name.toString());
+    }
+
+    /** Past so many, the least recently used sleep within seconds. */
+    void keepAwake(int most) {
+        mostAwake = most;
+        changed.raise();
+    }
+
+    /** Holds up what is about to bring more copies to a heap that has far too many. */
+    void awaitRoom() {
+        changed.raise();
+        changed.awaitUntil(scheduler, () -> excess() <= Math.max(FEW_COPIES, mostAwake / 4), ROOM_MILLIS);
+    }
+
+    /** If the table is dormant, makes an empty copy of it, which {@link #restore} must follow. */
+    @Nullable
+    Copy rouse(TableName name) {
+        Sleeper sleeper = sleepers.isEmpty() ? null : sleepers.remove(name.toString());
+        if (sleeper == null) {
+            return null;
+        }
+        Copy copy = copies.getOrMake(name);
+        copy.sleeper = sleeper;
+        copy.currentAsOfMillis = Copy.CURRENT;
+        return copy;
+    }
+
+    /** Gives a roused copy what it had. If the disk has lost that, it stays empty, and is loaded like a new one. */
+    void restore(Copy copy) {
+        Sleeper sleeper = requireNonNull(copy.sleeper);
+        if (copy.state() instanceof CopyState.Withdrawn) {
+            disk.shelf().erase(sleeper.slot());
+        } else {
+            wakes.with(() -> Tasks.attempt("wake a copy", () -> {
+                byte[] bundle = scheduler.await(disk.shelf().take(sleeper.slot()));
+                CopyState.Loaded loaded = new Bundles(files).open(bundle, sleeper.generation(), sleeper.version());
+                copy.publish(loaded);
+                files.moveOn(null, loaded);
+            }));
+        }
+        copy.sleeper = null;
+        copy.published.raise();
+    }
+
+    private int excess() {
+        return copies.all().size() - sleepless - mostAwake;
+    }
+
+    /** The longest idle first. On another thread. */
+    private Choice choose(int leastRounds) {
+        List<Idle> idle = new ArrayList<>();
+        int large = 0;
+        for (Copy copy : copies.all()) {
+            CopyState.Loaded loaded = copy.loaded();
+            if (loaded == null || !Bundles.fits(loaded)) {
+                large++;
+            } else if (isIdle(copy) && copy.heat.idleRounds() >= leastRounds) {
+                idle.add(new Idle(copy, loaded, copy.heat.idleRounds()));
+            }
+        }
+        idle.sort(Comparator.comparingInt(Idle::rounds).reversed());
+        return new Choice(idle, large);
+    }
+
+    private void putAway(Choice choice) {
+        sleepless = choice.sleepless();
+        changed.raise();
+        // A little more than is needed, so that a steady trickle of wakes doesn't keep it going over all copies.
+        int needed = excess() > 0 ? excess() + mostAwake / 16 : 0;
+        int allowed = Math.max(needed, copies.all().size() - FEW_COPIES);
+        List<Idle> batch = new ArrayList<>();
+        long bytes = 0;
+        for (int index = 0; index < Math.min(allowed, choice.idle().size()); index++) {
+            Idle next = choice.idle().get(index);
+            if (index >= needed && next.rounds() < IDLE_ROUNDS) {
+                break;
+            }
+            batch.add(next);
+            bytes += Bundles.bytesOf(next.loaded());
+            if (batch.size() == BATCH_COPIES || bytes >= BATCH_BYTES) {
+                putAway(batch);
+                batch = new ArrayList<>();
+                bytes = 0;
+            }
+        }
+        putAway(batch);
+    }
+
+    private void putAway(List<Idle> chosen) {
+        List<Idle> batch =
+                new ArrayList<>(chosen.stream().filter(this::maySleep).toList());
+        if (batch.isEmpty()) {
+            return;
+        }
+        List<byte[]> bundles = scheduler.await(disk.waits().readElsewhere(() -> bundle(batch)));
+        long[] slots = scheduler.await(disk.shelf().put(bundles));
+        for (int index = 0; index < slots.length; index++) {
+            Idle idle = batch.get(index);
+            Copy copy = idle.copy();
+            if (maySleep(idle)) {
+                sleepers.put(
+                        requireNonNull(copy.wanted).name(),
+                        new Sleeper(
+                                idle.loaded().generation(), idle.loaded().view().version(), slots[index]));
+                copies.forget(copy);
+                copy.wanted = null;
+                files.unload(copy);
+            } else {
+                disk.shelf().erase(slots[index]);
+            }
+        }
+        changed.raise();
+    }
+
+    /** Those that can't be bundled leave the list. A lookup will find their damage. */
+    private static List<byte[]> bundle(List<Idle> batch) {
+        List<byte[]> bundles = new ArrayList<>();
+        batch.removeIf(idle -> {
+            try {
+                byte[] bundle = Bundles.of(idle.loaded());
+                return bundle.length > Shelf.MAX_BYTES || !bundles.add(bundle);
+            } catch (CorruptFileException | InternalError damage) {
+                return true;
+            }
+        });
+        return bundles;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean maySleep(Idle idle) {
+        Copy copy = idle.copy();
+        return copy.loaded() == idle.loaded()
+                && copy.currentAsOfMillis == Copy.CURRENT
+                && copy.relayedVersion <= idle.loaded().view().version()
+                && isIdle(copy);
+    }
+
+    private static boolean isIdle(Copy copy) {
+        return copy.heat.idleRounds() >= LEAST_IDLE_ROUNDS || copy.heat.isUnused();
+    }
+}
