@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says where any table is, at the mirror's revision or later. A node that only serves lacks the records of tables that it
+ * Says where any table is, at the mirror's revision or later. A node that only serves or stores lacks the records of tables that it
  * doesn't hold, so it asks a node with the whole map, which takes no pointer service. It remembers the answer until the
  * feed tells it that the table was made, dropped or moved: see {@link Shares}.
  */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a pointer store's feed tells a node that only serves. In that node's <em>share</em> of the map, the pointers and
+ * What a pointer store's feed tells a node that only serves or stores. In that node's <em>share</em> of the map, the pointers and
  * placements of the tables that it doesn't hold are absent. It hears nothing of their commits. When one is made, dropped
  * or moved, it hears that those records are absent, which is when its {@link Directory} forgets. Not thread-safe.
  */

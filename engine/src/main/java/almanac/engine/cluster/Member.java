@@ -14,7 +14,7 @@ public record Member(String id, List<Role> roles, String zone) {
     }
 
     /** Whether a node with these roles mirrors only the tables that it holds. Any other mirrors the whole map. */
-    public static boolean onlyServes(List<Role> roles) {
-        return roles.equals(List.of(Role.SERVE));
+    public static boolean followsShare(List<Role> roles) {
+        return roles.stream().allMatch(role -> role == Role.SERVE || role == Role.STORE);
     }
 }

@@ -161,7 +161,7 @@ public final class Members {
     /** The nodes that mirror every table, in the order in which to ask them about one: live committers first. */
     public List<String> withWholeMap(String table) {
         Set<String> nodes = new LinkedHashSet<>();
-        Stream.of(Role.COMMIT, Role.BUILD, Role.STORE, Role.POINTER).forEach(role -> nodes.addAll(ranked(role, table)));
+        Stream.of(Role.COMMIT, Role.BUILD, Role.POINTER).forEach(role -> nodes.addAll(ranked(role, table)));
         return liveFirst(List.copyOf(nodes));
     }
 

@@ -63,7 +63,7 @@ public record Node(
             PointerStore pointers,
             Peers peers) {
         boolean whole =
-                cluster.stream().noneMatch(member -> member.id().equals(id) && Member.onlyServes(member.roles()));
+                cluster.stream().noneMatch(member -> member.id().equals(id) && Member.followsShare(member.roles()));
         Calls calls = new Calls(id, scheduler, peers);
         Catalog catalog = new Catalog(scheduler, pointers, whole);
         Members members = new Members(cluster, scheduler, calls);
@@ -125,7 +125,7 @@ public record Node(
         return scheduler.computed(work);
     }
 
-    /** The table's pointer in the mirror. On a node that only serves, it is absent unless the node holds the table. */
+    /** The table's pointer in the mirror. On a node that only serves or stores, it is absent unless the node holds the table. */
     public Versioned<Pointer> pointer(TableName table) {
         return catalog.read(Pointer.FAMILY, table.toString());
     }

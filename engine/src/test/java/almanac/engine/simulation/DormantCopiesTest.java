@@ -111,6 +111,7 @@ class DormantCopiesTest {
         Scene.small(scene -> {
             Machine node = withDormantCopy(scene);
             node.disk.losesShelved = true;
+            scene.cluster.world.hasDamage = true;
             assertThat(lookUp(scene, node, TABLE, 3).rows().cells(1)).containsExactly("secret");
             scene.awaitCopy(node);
         });

@@ -88,8 +88,8 @@ public record NodeConfig(
     }
 
     /** Such a node mirrors only the tables that it holds. */
-    public boolean onlyServes() {
-        return Member.onlyServes(roles);
+    public boolean followsShare() {
+        return Member.followsShare(roles);
     }
 
     public boolean runsElsewhere() {

@@ -82,7 +82,7 @@ final class Forwarder {
         };
     }
 
-    /** For a node that only serves. Each attempt goes to the next node. */
+    /** For a node that only serves or stores. Each attempt goes to the next node. */
     CompletableFuture<Reply> toWholeMap(Exchange exchange, Supplier<CompletableFuture<Reply>> here) {
         List<String> nodes = engine.node().members().withWholeMap(exchange.request.path());
         return forward(exchange, attempt -> nodes.get(attempt % nodes.size()), here);

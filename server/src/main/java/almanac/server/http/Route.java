@@ -27,7 +27,7 @@ record Route(
 
     enum Place {
         HERE,
-        /** Any node but one that only serves. */
+        /** Any node but one that only serves or stores. */
         WHOLE_MAP,
         /** The builder of the table in the path. */
         BUILDER,

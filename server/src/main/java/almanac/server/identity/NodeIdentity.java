@@ -9,6 +9,7 @@ import almanac.engine.core.Role;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Troubles;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +71,7 @@ public final class NodeIdentity implements AutoCloseable {
             Witness witness,
             Inquest inquest,
             PointerStore pointers,
+            LongFunction<CompletableFuture<Changes>> wholeMap,
             @Nullable Member member,
             @Nullable Admission admission) {
         this.admission = admission;
@@ -77,7 +80,8 @@ public final class NodeIdentity implements AutoCloseable {
         this.witness = witness;
         this.inquest = inquest;
         this.member = member;
-        this.map = new VettedMap(pointers, !self.onlyServes(), witness, inquest.marks(), inquest.store(), this::admit);
+        this.map = new VettedMap(
+                pointers, fed -> toWhole(fed, wholeMap), witness, inquest.marks(), inquest.store(), this::admit);
         network.expectMark(() -> map.followed() != null);
     }
 
@@ -264,5 +268,16 @@ public final class NodeIdentity implements AutoCloseable {
     public void close() throws IOException {
         threads.shutdown();
         witness.save(true);
+    }
+
+    /** Serving nodes are many, and can wait for another's verdict. A store node must be able to say why it won't start. */
+    private Changes toWhole(Changes fed, LongFunction<CompletableFuture<Changes>> wholeMap) {
+        if (!self.followsShare()) {
+            return fed;
+        }
+        if (!self.has(Role.STORE)) {
+            throw ErrorCode.UNAVAILABLE.because("No node with the whole map has yet checked the store.");
+        }
+        return wholeMap.apply(fed.revision()).join();
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ final class VettedMap implements PointerStore {
             task -> Thread.ofPlatform().name("identity-check").daemon().start(task);
 
     private final PointerStore pointers;
-    private final boolean whole;
+    private final UnaryOperator<Changes> toWhole;
     private final Witness witness;
     private final StoreMarks marks;
     private final ObjectStore store;
@@ -40,18 +41,18 @@ final class VettedMap implements PointerStore {
     private volatile long heardNanos = System.nanoTime() - FOLLOWING_NANOS;
 
     /**
-     * @param whole false if the feed gives only this node's share of the map
+     * @param toWhole gives the whole map for one from the feed, which may be only this node's share. It may block
      * @param admission completes if this node's folder may take the mark
      */
     VettedMap(
             PointerStore pointers,
-            boolean whole,
+            UnaryOperator<Changes> toWhole,
             Witness witness,
             StoreMarks marks,
             ObjectStore store,
             Function<Point, CompletableFuture<?>> admission) {
         this.admission = admission;
-        this.whole = whole;
+        this.toWhole = toWhole;
         this.pointers = pointers;
         this.witness = witness;
         this.marks = marks;
@@ -160,10 +161,12 @@ final class VettedMap implements PointerStore {
             marks.glimpse(map);
             List<Testimony> ofStore = marks.read().join();
             if (Inquest.isUnmarked(ofStore)) {
-                if (!whole) {
-                    throw ErrorCode.UNAVAILABLE.because("No node with the whole map has yet checked the store.");
+                Changes whole = toWhole.apply(map);
+                Point later = Point.of(whole);
+                if (later == null || !later.sharesEra(point)) {
+                    throw ErrorCode.UNAVAILABLE.because("The pointer service's map has just changed.");
                 }
-                Adoption.check(map, store, ofStore);
+                Adoption.check(whole, store, ofStore);
             }
             admission.apply(point).join();
             marks.advance(point).join();

@@ -124,13 +124,14 @@ public final class RunningNode implements AutoCloseable {
 
         HttpPeers peers = new HttpPeers(roster.current(), network, peerLoop);
         RemotePointerStore pointers =
-                new RemotePointerStore(roster.contacts(), network, self.onlyServes() ? self.id() : null);
+                new RemotePointerStore(roster.contacts(), network, self.followsShare() ? self.id() : null);
         NodeIdentity identity = own(new NodeIdentity(
                 self,
                 network,
                 witness,
                 inquest,
                 pointers,
+                pointers::wholeMap,
                 pointerService == null ? null : pointerService.guard(),
                 admission));
         Node shared = Node.of(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the feed's readers until there is news, and answers them in rounds on one thread. Readers of one round are at
- * the same revision in the next, and so share one encoded answer. A node that only serves gets an answer of its
+ * the same revision in the next, and so share one encoded answer. A node that only serves or stores gets an answer of its
  * own, with its {@linkplain almanac.engine.catalog.Shares share} of the changes.
  */
 final class Feed implements AutoCloseable {

@@ -96,15 +96,21 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
                 answer,
                 () -> feed.changesAfter(revision, shareQuery)
                         .onComplete(answer::complete, answer::completeExceptionally));
-        return answer.thenCompose(changes ->
-                changes.complete() ? resync(changes.revision()) : CompletableFuture.completedFuture(changes));
+        return answer.thenCompose(changes -> changes.complete()
+                ? resync(changes.revision(), shareQuery)
+                : CompletableFuture.completedFuture(changes));
+    }
+
+    /** At that revision or a later one, whatever the feed gives. */
+    public CompletableFuture<Changes> wholeMap(long leastRevision) {
+        return resync(leastRevision, "");
     }
 
     /** Any member will do, which spreads a crowd of readers and mostly spares the leader. */
-    private CompletableFuture<Changes> resync(long leastRevision) {
+    private CompletableFuture<Changes> resync(long leastRevision, String share) {
         List<NodeConfig> order = new ArrayList<>(contacts.all());
         Collections.shuffle(order);
-        String uri = Wire.RESYNC + "?least=" + leastRevision + shareQuery;
+        String uri = Wire.RESYNC + "?least=" + leastRevision + share;
         CompletableFuture<Changes> answer = new CompletableFuture<>();
         onLoop(answer, () -> {
             CompletableFuture<byte[]> bytes = calls.download(order.getFirst(), uri);

@@ -72,7 +72,7 @@ class VettedMapTest {
     void wire(@TempDir Path folder) throws IOException {
         ofNode = new Witness(folder.resolve("node"));
         ofStore = new Witness(folder.resolve("store"));
-        map = new VettedMap(new Pointers(), true, ofNode, new Marks(), objects, _ -> completedFuture(true));
+        map = new VettedMap(new Pointers(), fed -> fed, ofNode, new Marks(), objects, _ -> completedFuture(true));
         store = new GuardedStore(objects, map);
     }
 
