@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A handle on one table. Thread-safe and cheap to make. {@link Almanac} says how calls fail. */
@@ -84,6 +85,18 @@ public final class Table {
     /** Sets for how long files must agree with an edit before it ends, and its place follows the file again. */
     public JsonTree setSettleHours(double hours) {
         return configure(Map.of("settle_hours", hours));
+    }
+
+    /** Replaces the table's rules, by column. Later writes that break one are refused with {@code rule_violation}. Present rows aren't checked. */
+    public JsonTree setRules(Map<String, ColumnRule> rules) {
+        Map<String, Object> byColumn = new TreeMap<>();
+        rules.forEach((column, rule) -> byColumn.put(column, rule.fields()));
+        return configure(Map.of("rules", byColumn));
+    }
+
+    /** Refuses a file that would take out more than this share of the keys, with {@code too_many_removed}. 100 ends that. */
+    public JsonTree setMaxRemovedPercent(double percent) {
+        return configure(Map.of("max_removed_percent", percent));
     }
 
     /** Changes several settings at once, by their names in the HTTP API, and returns them all. */

@@ -88,7 +88,7 @@ public final class UploadOptions {
         return with("on_clash", choice);
     }
 
-    /** Whether to accept a file that has under half of the previous one's rows, or looks cut. */
+    /** Whether to accept a file that has under half of the previous one's rows, looks cut, or takes out more keys than the table allows. */
     public UploadOptions allowShrink(boolean allow) {
         return with("allow_shrink", allow);
     }

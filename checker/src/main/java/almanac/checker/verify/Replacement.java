@@ -132,7 +132,7 @@ final class Replacement {
             }
             return;
         }
-        report.saw(sent.merges() ? "merges" : "uploads stored as a difference");
+        report.saw(sent.merges() ? "merges" : "replaces with their changes counted");
         DataFile previous = model.file(merge.before());
         DataFile next = merge.file();
         Map<String, Long> expected = changes(

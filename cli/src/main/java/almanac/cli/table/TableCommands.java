@@ -11,6 +11,7 @@ import almanac.cli.terminal.KeyOptions;
 import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
+import almanac.cli.terminal.Trees;
 import almanac.client.Almanac;
 import almanac.client.Commit;
 import almanac.client.JsonTree;
@@ -137,6 +138,21 @@ public final class TableCommands {
         Boolean allowShrink;
 
         @Option(
+                names = "--max-removed-percent",
+                paramLabel = "N",
+                description = "Refuse a file that would take out more than this share of the keys. 100 ends that.")
+        @Nullable
+        BigDecimal maxRemovedPercent;
+
+        @Option(
+                names = "--rules",
+                paramLabel = "JSON",
+                description =
+                        "Replace the rules for columns, as in '{\"price\": {\"type\": \"number\"}}'. '{}' ends them.")
+        @Nullable
+        String rules;
+
+        @Option(
                 names = "--if-match",
                 paramLabel = "TAG",
                 description =
@@ -153,6 +169,8 @@ public final class TableCommands {
             Optional.ofNullable(onClash).ifPresent(value -> given.put("on_clash", value.toString()));
             Optional.ofNullable(settleHours).ifPresent(value -> given.put("settle_hours", value));
             Optional.ofNullable(allowShrink).ifPresent(value -> given.put("allow_shrink", value));
+            Optional.ofNullable(maxRemovedPercent).ifPresent(value -> given.put("max_removed_percent", value));
+            Optional.ofNullable(rules).ifPresent(value -> given.put("rules", Trees.plain("--rules", value)));
             if (given.isEmpty()) {
                 throw new Failure(Exit.USAGE, "nothing to set. See: almanac table set --help");
             }

@@ -68,7 +68,8 @@ public enum Exit {
                     "source_changed",
                     "table_exists",
                     "schema_mismatch",
-                    "too_few_rows" -> CONFLICT;
+                    "too_few_rows",
+                    "too_many_removed" -> CONFLICT;
             default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
         };
     }

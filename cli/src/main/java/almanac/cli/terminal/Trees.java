@@ -1,8 +1,11 @@
 package almanac.cli.terminal;
 
 import almanac.client.JsonTree;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -31,5 +34,16 @@ public final class Trees {
 
     static String text(Object value) {
         return MAPPER.writeValueAsString(value);
+    }
+
+    /** An option's JSON as maps and lists, with no digit of a number lost. */
+    public static Object plain(String option, String json) {
+        try {
+            return MAPPER.readerFor(Map.class)
+                    .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .readValue(json);
+        } catch (JacksonException e) {
+            throw new Failure(Exit.USAGE, option + " takes a JSON object: " + e.getOriginalMessage());
+        }
     }
 }

@@ -70,7 +70,8 @@ final class FileOptions {
     @Option(
             names = "--allow-shrink",
             negatable = true,
-            description = "Accept a file that has under half of the previous one's rows, or looks cut.")
+            description =
+                    "Accept a file that has under half of the previous one's rows, looks cut, or removes too many keys.")
     @Nullable
     Boolean allowShrink;
 

@@ -3,9 +3,12 @@ package almanac.engine.commit;
 import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.node.Node;
 import almanac.engine.tenant.Crowding;
+import almanac.format.cells.Rename;
 import almanac.format.snapshot.Base;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** A table's settings and holders, as a part of a draft's swap. */
@@ -15,15 +18,23 @@ record DraftPlacement(Node node, Draft draft) {
         change(UnaryOperator.identity());
     }
 
-    /** The same, in the swap that brings in a file with so many shards. */
-    void showFile(int shards) {
-        change(placement -> showing(placement, shards));
+    /** The same, in the swap that brings in a file with so many shards. The table's rules follow the columns that it renames. */
+    void showFile(int shards, List<Rename> renames) {
+        change(placement -> showing(renamed(placement, renames), shards));
+    }
+
+    private static Placement renamed(Placement was, List<Rename> renames) {
+        ColumnRules rules = was.policy().rules();
+        return rules == null
+                ? was
+                : was.withSettings(
+                        was.copies(), was.overwriteEdits(), was.policy().with(rules.renamed(renames)));
     }
 
     /** For a swap that rewrites the table's file. That changes its shards only if it gains or loses its row files. */
     void showRewritten(Base was, Base now) {
         if (now.file().shards() != was.file().shards()) {
-            showFile(now.file().shards());
+            showFile(now.file().shards(), List.of());
         }
     }
 

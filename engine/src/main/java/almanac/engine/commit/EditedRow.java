@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.CellCheck;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
@@ -42,6 +43,19 @@ final class EditedRow {
             spellKey(edit, schema, schema.kind(), cells);
         }
         return cells;
+    }
+
+    /** Throws unless all cells of a put, or a patch's own, pass the table's rules. */
+    static void check(Edit edit, Map<Integer, byte[]> cells, Schema schema, List<CellCheck> checks) {
+        for (CellCheck check : checks) {
+            boolean isKey = check.column == schema.keyIndex();
+            byte[] cell = isKey ? null : cells.get(schema.cellOf(check.column));
+            if (cell != null) {
+                check.require(edit.key(), cell);
+            } else if (edit.op() == Edit.Op.PUT) {
+                check.require(edit.key(), isKey ? edit.key().getBytes(UTF_8) : new byte[0]);
+            }
+        }
     }
 
     /** A put spells the key as its row does, or else as it was addressed. An exact key has no spelling for a patch to hold. */

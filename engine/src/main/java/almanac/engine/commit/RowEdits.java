@@ -2,6 +2,8 @@ package almanac.engine.commit;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.CellCheck;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
@@ -68,6 +70,7 @@ final class RowEdits {
     private final long version;
     private final Charge charge;
     private final Portions portions;
+    private final List<CellCheck> checks;
     /** The edits of all the requests, in order. */
     private final List<Edit> all = new ArrayList<>();
 
@@ -90,6 +93,8 @@ final class RowEdits {
         this.charge = charge;
         this.portions = new Portions(node.layers(), charge);
         this.paidBytes = paidBytes;
+        EditPolicy policy = node.placement(draft.name()).policy();
+        this.checks = table.exists() ? CellCheck.of(policy.effectiveRules(), table.schema()) : List.of();
     }
 
     /** Returns the outcomes of the first requests, and leaves the others for the next commit once this one is large. */
@@ -224,6 +229,7 @@ final class RowEdits {
         int cellCount = table.schema().cellCount();
         Key key = keyOf(table, edit);
         Map<Integer, byte[]> cells = EditedRow.cellsOf(edit, table.schema());
+        EditedRow.check(edit, cells, table.schema(), checks);
         byte[] fileRow = saved.fileRows().get(key);
         Row file = Row.decode(fileRow, cellCount);
         Value beforeRequest = written.getOrDefault(key, saved.entries().get(key));

@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
@@ -115,10 +116,16 @@ final class TableOperations {
             throw ErrorCode.SETTINGS_CHANGED.because(
                     "The table's settings have changed since they were read. Get them again, with their settings_tag.");
         }
+        EditPolicy policy = configure.policy().or(was.policy());
+        if (configure.policy().rules() != null) {
+            draft.transaction().require(record.unchanged());
+            policy = policy.with(policy.effectiveRules()
+                    .fittedTo(table.schema(), was.policy().effectiveRules()));
+        }
         Placement next = was.withSettings(
                 Objects.requireNonNullElse(configure.copies(), was.copies()),
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
-                configure.policy().or(was.policy()));
+                policy);
         Integer shards = configure.shards();
         if (shards != null) {
             if (shards > 1 && table.schema().match() == KeyKind.Match.CIDR) {

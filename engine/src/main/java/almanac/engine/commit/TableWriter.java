@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
@@ -80,6 +81,9 @@ final class TableWriter {
     private @Nullable Committed state;
     /** Set while a write that a full store has refused is tried again. No other is under way then. */
     private @Nullable Relief relief;
+
+    /** Of its last swap that changed the table's settings. The mirror shows them from there on. */
+    private long settingsRevision;
 
     private long surveyedGeneration;
     private boolean surveyedLoss;
@@ -384,6 +388,8 @@ final class TableWriter {
             edits.add(rows);
             paidBytes += waiting.bytes();
         }
+        // Settings change only with the table's pointer, so edits that meet older ones fail their swap.
+        node.catalog().awaitRevision(settingsRevision);
         return new RowEdits(node, draft, earlyReads, charge, paidBytes).apply(edits);
     }
 
@@ -411,7 +417,8 @@ final class TableWriter {
     /** Returns whether the draft is known to be committed. */
     private boolean swap(Draft draft, boolean mayBeFollowed) {
         switch (land(launch(draft, mayBeFollowed))) {
-            case SwapResult.Applied _ -> {
+            case SwapResult.Applied(long revision) -> {
+                settingsRevision = draft.transaction().changes(Placement.FAMILY) ? revision : settingsRevision;
                 return true;
             }
             case SwapResult.Conflict(long revision) -> node.catalog().awaitRevision(revision);

@@ -341,7 +341,7 @@ final class UploadOperations {
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
             placement.bringBack(dropped, content.file().shards());
         } else {
-            placement.showFile(content.file().shards());
+            placement.showFile(content.file().shards(), replacement.renames());
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), work, null);
         return result.end(Upload.State.COMMITTED, rebased, digest);

@@ -74,7 +74,14 @@ public record ChangedExport(
             throw UploadChecks.conflict(table, "The table has another key column by now. Export it again.");
         }
         try {
-            return new HandEditing(node, upload.table(), table, upload.base(), edits).run(lane);
+            return new HandEditing(
+                            node,
+                            upload.table(),
+                            table,
+                            upload.base(),
+                            edits,
+                            upload.columns().rules(table))
+                    .run(lane);
         } catch (AlmanacException e) {
             throw e.code() != ErrorCode.CONFLICT
                     ? e

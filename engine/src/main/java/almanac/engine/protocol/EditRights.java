@@ -3,6 +3,7 @@ package almanac.engine.protocol;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Settings;
 import almanac.engine.rebase.Replacement;
@@ -41,7 +42,8 @@ public final class EditRights {
             throw lacking("pass overwrite_edits beyond the table's settings");
         }
         if (Boolean.TRUE.equals(options.ruleOptions().allowShrink())
-                && !settings.policy().or(cluster.policy()).allowsShrink()) {
+                && (!settings.policy().or(cluster.policy()).allowsShrink()
+                        || settings.policy().effectiveMaxRemovedPercent() < EditPolicy.ANY_PERCENT)) {
             throw lacking("pass allow_shrink beyond the table's settings");
         }
     }

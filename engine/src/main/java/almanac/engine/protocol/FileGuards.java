@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.core.ErrorCode;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back a file whose number of rows suggests that it isn't the one that was meant. */
@@ -31,6 +32,19 @@ final class FileGuards {
                             + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
                             + ". Check that it is whole. If it is, send it with allow_shrink=true.")
                     .with("rows", rows)
+                    .with("previous_rows", previousRows);
+        }
+    }
+
+    static void checkRemoved(long removed, long previousRows, double mostPercent) {
+        BigDecimal most = BigDecimal.valueOf(mostPercent).stripTrailingZeros();
+        if (BigDecimal.valueOf(100 * removed).compareTo(most.multiply(BigDecimal.valueOf(previousRows))) > 0) {
+            throw ErrorCode.TOO_MANY_REMOVED
+                    .because(
+                            "The file would take out " + removed + " of the previous one's " + previousRows
+                                    + " keys, and the table allows " + most.toPlainString()
+                                    + "%. Check that its keys are spelled as before. If they are meant to go, send it with allow_shrink=true.")
+                    .with("removed", removed)
                     .with("previous_rows", previousRows);
         }
     }

@@ -79,7 +79,8 @@ public record RuleOptions(
     static final String RENAME = "rename";
 
     EditPolicy policy() {
-        return new EditPolicy(onClash, null, allowShrink);
+        return new EditPolicy(
+                onClash, null, allowShrink, Boolean.TRUE.equals(allowShrink) ? EditPolicy.ANY_PERCENT : null, null);
     }
 
     /** Throws unless each names a column of the table, and all the names differ afterwards. */

@@ -137,6 +137,7 @@ public record Upload(
                     case CONFLICT,
                             SCHEMA_MISMATCH,
                             TOO_FEW_ROWS,
+                            TOO_MANY_REMOVED,
                             SOURCE_CHANGED,
                             TOO_LARGE,
                             TABLE_NOT_FOUND,
@@ -159,6 +160,7 @@ public record Upload(
                             DUPLICATE_KEY,
                             EMPTY_UPLOAD,
                             ROW_COUNT_MISMATCH,
+                            RULE_VIOLATION,
                             TOO_LARGE -> true;
                     default -> false;
                 };

@@ -10,6 +10,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
+import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
 import almanac.format.snapshot.Table;
@@ -172,6 +173,14 @@ public final class UploadChecks {
                     file.endsWithLineBreak(),
                     merged != null);
         }
+        FileChanges changes = replacement.knownChanges();
+        // Until later merges are in its file, the keys that they added look removed.
+        boolean isUpToDate = merged != null
+                || current.base().replacedAt()
+                        <= Math.max(base, replacement.overlaid().through());
+        if (guardsRemovals(current) && changes != null && isUpToDate) {
+            FileGuards.checkRemoved(changes.removed(), originIn(current).rows(), policy.effectiveMaxRemovedPercent());
+        }
     }
 
     /** Throws if later merges must be put into a file with other columns than theirs, which are the table's. */
@@ -195,6 +204,13 @@ public final class UploadChecks {
         if (guardsShrink()) {
             FileGuards.checkShrink(exportedRows, true, file.rowsAsSent(), file.endsWithLineBreak(), false);
         }
+    }
+
+    /** Whether its file may be committed only once its changes have been counted. */
+    public boolean guardsRemovals(Table current) {
+        return (plan instanceof UploadPlan.Replace || plan instanceof UploadPlan.Merge)
+                && current.exists()
+                && policy.effectiveMaxRemovedPercent() < EditPolicy.ANY_PERCENT;
     }
 
     private boolean guardsShrink() {

@@ -1,12 +1,14 @@
 package almanac.engine.protocol;
 
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +30,21 @@ public final class UploadColumns {
 
     public List<Rename> renames(Table current) {
         return options.ruleOptions().renamesIn(current.base().schema());
+    }
+
+    /** Those that it was opened under, by the names that the columns have with its commit. */
+    public ColumnRules rules(Table current) {
+        ColumnRules opened = upload.policy().effectiveRules();
+        Tenure tenure = current.lineage().tenure();
+        if (opened.isEmpty() || !current.exists()) {
+            return opened;
+        }
+        // A replace may have renamed columns since a merge was opened.
+        List<Rename> since = tenure.renames().stream()
+                .filter(rename -> tenure.version() > base
+                        && Schema.indexOf(current.schema().columns(), rename.from()) < 0)
+                .toList();
+        return opened.renamed(since).renamed(renames(current));
     }
 
     /** The columns in which a file with this header is read: those that the table gets, then any delete column. */

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.CellCheck;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
@@ -54,6 +56,7 @@ public final class HandEditing {
     private final Table table;
     private final long base;
     private final HandEdits edits;
+    private final List<CellCheck> checks;
     private final List<String> columns;
 
     /** For each of the table's cells, its position in the file, or -1 if the column came after the base. */
@@ -66,7 +69,8 @@ public final class HandEditing {
     private long listedBytes;
     private long conflicts;
 
-    public HandEditing(Node node, TableName name, Table table, long base, HandEdits edits) {
+    public HandEditing(Node node, TableName name, Table table, long base, HandEdits edits, ColumnRules rules) {
+        this.checks = CellCheck.of(rules, table.schema());
         this.node = node;
         this.name = name;
         this.table = table;
@@ -211,6 +215,14 @@ public final class HandEditing {
     }
 
     private void add(Key key, Entry entry, @Nullable Row file) {
+        for (CellCheck check : checks) {
+            int cell = check.column == table.schema().keyIndex()
+                    ? -1
+                    : table.schema().cellOf(check.column);
+            if ((cell < 0 ? entry.rowVersion() : entry.cellVersions()[cell]) == entry.version()) {
+                check.require(key.text(), cell < 0 ? key.bytes() : entry.cell(cell));
+            }
+        }
         if (key.bytes().length + Objects.requireNonNull(entry.over(file)).bytes() > Limits.ROW_BYTES) {
             throw conflict("With its later changes, row " + Problem.quote(key.text()) + " would have more than "
                     + Limits.ROW_BYTES + " bytes. Shorten it in the file.");

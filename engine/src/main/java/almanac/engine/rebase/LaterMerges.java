@@ -162,7 +162,7 @@ final class LaterMerges {
         Values hiding = replacement.changes() == null
                 ? null
                 : keys.find(replacement.file().layers());
-        if (hiding != null) {
+        if (replacement.knownChanges() != null) {
             FileChanges givenUp = changesBetween(keys.rowsIn(was.table().base().file()), mine);
             changes = changes.minus(givenUp);
         }
@@ -195,6 +195,7 @@ final class LaterMerges {
         List<Run> entries = Rebased.concat(List.of(), List.of(runs.entries().finish()));
         List<Run> notes = Rebased.concat(List.of(), List.of(runs.notes().finish()));
         FileChanges own = replacement.changes();
+        FileChanges compared = replacement.compared();
         return new Replacement(
                 replacement.schema(),
                 replacement.renames(),
@@ -218,6 +219,7 @@ final class LaterMerges {
                         before.differences() + rows.size(),
                         before.carried() + entries.size(),
                         before.notes() + notes.size(),
-                        Rebased.concat(before.revived(), List.of(runs.revived().finish()))));
+                        Rebased.concat(before.revived(), List.of(runs.revived().finish()))),
+                compared == null ? null : compared.plus(changes));
     }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param renames turn the table's columns into their namesakes in {@code schema}
  * @param changes unless this is null, {@code file} has only a difference from the previous file
+ * @param compared the same counts for a whole file, if it was compared with the previous one
  * @param merged null unless it is a merge
  * @param skipped the lines that were left out of the file that was sent, if that is known
  */
@@ -33,7 +34,23 @@ public record Replacement(
         Presumptions presumed,
         @Nullable Merged merged,
         @Nullable SkippedLines skipped,
-        Overlaid overlaid) {
+        Overlaid overlaid,
+        @Nullable FileChanges compared) {
+    /** One that has not been compared. */
+    public Replacement(
+            Schema schema,
+            List<Rename> renames,
+            FileLayer file,
+            @Nullable FileChanges changes,
+            List<Run> carried,
+            List<Run> notes,
+            Presumptions presumed,
+            @Nullable Merged merged,
+            @Nullable SkippedLines skipped,
+            Overlaid overlaid) {
+        this(schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, null);
+    }
+
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
         return new Replacement(
                 schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null, null, Overlaid.NONE);
@@ -57,7 +74,13 @@ public record Replacement(
     }
 
     public Replacement skipping(@Nullable SkippedLines lines) {
-        return new Replacement(schema, renames, file, changes, carried, notes, presumed, merged, lines, overlaid);
+        return new Replacement(
+                schema, renames, file, changes, carried, notes, presumed, merged, lines, overlaid, compared);
+    }
+
+    public Replacement comparedAs(@Nullable FileChanges counts) {
+        return new Replacement(
+                schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, counts);
     }
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
@@ -102,7 +125,7 @@ public record Replacement(
 
     /** Against the previous file, if the two were compared. */
     public @Nullable FileChanges knownChanges() {
-        return merged != null ? merged.changes() : changes;
+        return merged != null ? merged.changes() : changes != null ? changes : compared;
     }
 
     /** All of its file. The table's may be moved and merged during an upload, so a difference doesn't name that itself. */

@@ -2,6 +2,7 @@ package almanac.engine.upload;
 
 import almanac.engine.admit.NodeLimit;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
@@ -28,6 +29,7 @@ final class Intake implements AutoCloseable {
     private final Supplier<CompletableFuture<RowParser.Source>> opener;
     private final Function<DigestKind, CompletableFuture<String>> digester;
     private final RowParser.Dialect dialect;
+    private final int part;
     /** The file's own names for those of the table's columns that it spells otherwise. */
     private final Map<String, String> spelled = new HashMap<>();
 
@@ -38,6 +40,7 @@ final class Intake implements AutoCloseable {
     Intake(Node node, RowParser parser, Body body, RowParser.Dialect dialect, int part, long quotaBytes) {
         this.node = node;
         this.dialect = dialect;
+        this.part = part;
         this.opener = () -> parser.open(body, dialect, part, quotaBytes);
         this.digester = kind -> parser.digest(body, dialect.encoding().compression(), kind);
     }
@@ -73,11 +76,12 @@ final class Intake implements AutoCloseable {
         return table.exists() ? table.schema().columns() : List.of();
     }
 
-    <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
+    <T> RowParser.Reading<T> read(Schema schema, ColumnRules rules, Supplier<RowParser.Handler<T>> handlers) {
         Schema asInFile = schema.withColumns(schema.columns().stream()
                 .map(column -> spelled.getOrDefault(column, column))
                 .toList());
-        RowParser.Reading<T> rows = node.await(source()).read(asInFile, handlers);
+        RowParser.Reading<T> rows =
+                CheckedReading.of(node.await(source()), asInFile, rules, dialect.marksDeletions(), part, handlers);
         reading = rows;
         return rows;
     }

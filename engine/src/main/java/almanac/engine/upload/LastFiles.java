@@ -7,6 +7,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Cbor;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Sha256;
@@ -23,6 +24,7 @@ import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.task.Tasks;
 import almanac.format.snapshot.Table;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,7 +43,7 @@ public final class LastFiles {
 
     /**
      * @param head the digest of the file's start, by which a client tells most other files without reading them through
-     * @param reading the fingerprint of the options that decide which rows its bytes are
+     * @param reading the fingerprint of the options that decide which rows its bytes are, and of the rules that those passed
      * @param rows as many as it had. A purge takes some out under the same version
      * @param skipped the lines that were left out of it, for the reply to a client that doesn't send it again
      * @param bytes of all its parts, unzipped. Null if an earlier release took it
@@ -64,7 +66,13 @@ public final class LastFiles {
         }
     }
 
-    private record Reading(int revision, long dialect, Duplicates duplicates) {}
+    private record Reading(
+            int revision,
+            long dialect,
+            Duplicates duplicates,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ColumnRules rules) {}
 
     private final Node node;
 
@@ -167,7 +175,13 @@ public final class LastFiles {
     }
 
     private static long readingOf(long dialect, Upload upload) {
-        return Cbor.fingerprint(
-                new Reading(READING_REVISION, dialect, upload.options().duplicates()));
+        ColumnRules rules = upload.policy().effectiveRules();
+        // With renames, the same rules held other columns.
+        boolean isRenamed = !rules.isEmpty() && upload.options().ruleOptions().renames() != null;
+        return Cbor.fingerprint(new Reading(
+                isRenamed ? 0 : READING_REVISION,
+                dialect,
+                upload.options().duplicates(),
+                rules.isEmpty() ? null : rules));
     }
 }

@@ -12,6 +12,7 @@ import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Settings;
 import almanac.engine.history.ObjectWriter;
@@ -21,6 +22,7 @@ import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.tenant.Quotas;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
@@ -85,7 +87,7 @@ final class Receiver {
         long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
         Packing packing = arrivals.packing(schema, node.table(upload.table()).hash());
         RowParser.Reading<Matched> reading =
-                intake.read(schema, () -> new Matched.Handler(packing, likeness.viewFor(schema)));
+                intake.read(schema, rules(), () -> new Matched.Handler(packing, likeness.viewFor(schema)));
         Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
@@ -141,6 +143,13 @@ final class Receiver {
                         staging.offer(file, seed);
                     }
                 });
+    }
+
+    /** Of an export that is saved as edits, only the changed cells are new. They are checked as they become edits. */
+    private ColumnRules rules() {
+        return upload.plan() instanceof UploadPlan.AsEdits
+                ? ColumnRules.NONE
+                : upload.columns().rules(node.table(upload.table()));
     }
 
     private <T> Optional<RowParser.Chunk<T>> next(RowParser.Reading<T> reading, RowFileWriter files, Runnable check) {

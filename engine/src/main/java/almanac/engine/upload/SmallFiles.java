@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.build.FileBuilder;
 import almanac.engine.build.Matched;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.Encoding;
 import almanac.engine.node.Node;
 import almanac.engine.port.Body;
@@ -66,8 +67,12 @@ final class SmallFiles {
         List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.columns().schemaFor(table, header);
+        ColumnRules rules = node.placement(draft.table())
+                .policy()
+                .effectiveRules()
+                .renamed(draft.columns().renames(table));
         Packing packing = new Packing(table.hash());
-        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(packing, null));
+        RowParser.Reading<Matched> reading = intake.read(schema, rules, () -> new Matched.Handler(packing, null));
         List<RowFile.Frames> frames = new ArrayList<>();
         // A few bytes of Parquet or JSON Lines can hold any amount of rows.
         long leftBytes = Math.min(roomBytes, node.sizes().keyedBytes());
@@ -91,6 +96,13 @@ final class SmallFiles {
                 .skipping(RowParser.Totals.skippedIn(List.of(totals)));
         return file.length() > roomBytes
                 ? null
-                : new SmallFile(header, table.snapshot().seed(), built, totals.digest());
+                : new SmallFile(
+                        header,
+                        table.snapshot().seed(),
+                        WholeFileChanges.counted(node, log.workshop().local(), draft, table, built),
+                        totals.digest(),
+                        rules,
+                        table.base().version(),
+                        table.lineage().purges());
     }
 }

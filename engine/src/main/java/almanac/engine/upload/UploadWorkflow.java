@@ -240,6 +240,8 @@ final class UploadWorkflow {
                 && node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) == null) {
             file = file.unchanged();
         }
+        file = WholeFileChanges.counted(node, workshop.local(), upload, table, file);
+        upload.checks().checkGuards(table, file);
         return new Prepared(table, file, arrivals.headStart.before(table, file, objects::writer));
     }
 

@@ -94,7 +94,12 @@ class DifferencesTest {
                     rows.removeIf(row -> row.startsWith(key));
                     rows.add(random.nextInt(rows.size()), key + night + VALUE);
                 }
-                differences += send(scene, night % 2 == 0, rows).changes() == null ? 0 : 1;
+                long upload = send(scene, night % 2 == 0, rows).upload();
+                differences +=
+                        scene.call(engine -> engine.node().table(TABLE).base().owners())
+                                        .contains(upload)
+                                ? 0
+                                : 1;
                 scene.outside.sleep(500);
                 layers.add(layer(scene).differences().size());
                 assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
@@ -118,7 +123,7 @@ class DifferencesTest {
                 rows.set(row, "k" + row + ",y" + VALUE);
             }
 
-            assertThat(send(scene, inParts, rows).changes()).isNull();
+            assertThat(send(scene, inParts, rows).changes()).isEqualTo(new FileChanges(0, ROWS - ROWS / 2, 0));
             assertThat(layer(scene).differences()).isEmpty();
             assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
             scene.settle();
@@ -251,7 +256,8 @@ class DifferencesTest {
             List<FileRef> lost = layer(scene).files();
             lost.forEach(scene.cluster.objects::lose);
 
-            assertThat(send(scene, false, rows).changes()).isNull();
+            send(scene, false, rows);
+            assertThat(layer(scene).differences()).isEmpty();
             assertThat(layer(scene).files()).doesNotContainAnyElementsOf(lost);
         });
     }

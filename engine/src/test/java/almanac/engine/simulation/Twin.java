@@ -5,6 +5,7 @@ import static almanac.engine.simulation.Scene.HOUR_MILLIS;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Upload;
 import java.util.ArrayList;
@@ -129,6 +130,8 @@ final class Twin {
     }
 
     private static <T> Object outcome(Client.Reply<T> reply, Function<T, Object> shown) {
-        return reply.refusal() != null ? reply.refusal() : shown.apply(reply.value());
+        // Of a flawed line and a broken rule in one file, either may be found first.
+        ErrorCode refusal = reply.refusal() == ErrorCode.RULE_VIOLATION ? ErrorCode.INVALID_CSV : reply.refusal();
+        return refusal != null ? refusal : shown.apply(reply.value());
     }
 }

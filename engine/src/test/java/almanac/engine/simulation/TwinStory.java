@@ -6,6 +6,8 @@ import almanac.engine.Engine;
 import almanac.engine.Tables;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.Caller;
+import almanac.engine.core.ColumnRule;
+import almanac.engine.core.ColumnRules;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.port.Body;
@@ -215,11 +217,20 @@ final class TwinStory {
         EditPolicy policy = new EditPolicy(
                 dice.chance(0.2) ? dice.oneOf(Terms.OnClash.EDIT, Terms.OnClash.FILE) : null,
                 Twin.STEP_HOURS * dice.oneOf(0.0, 0.0, 0.5, 1.5),
-                null);
+                null,
+                dice.oneOf(100.0, 100.0, 40.0, 5.0),
+                anyRules());
         twin.write(
                 "configure " + policy,
                 (engine, caller) -> engine.tables().configure(TABLE, caller, null, null, policy),
                 Placement::policy);
+    }
+
+    private ColumnRules anyRules() {
+        ColumnRule rule = dice.chance(0.5)
+                ? new ColumnRule(true, null, null, null, null, null)
+                : new ColumnRule(false, null, null, null, null, 2L);
+        return new ColumnRules(dice.chance(0.2) ? Map.of(dice.among(TwinFile.COLUMNS), rule) : Map.of());
     }
 
     private void passTime() {

@@ -91,6 +91,11 @@ public final class Fields {
         return values.get(name);
     }
 
+    /** Whether it was given as a JSON null, for the few fields in which that takes a setting away. */
+    public boolean isNull(String name) {
+        return values.containsKey(name) && values.get(name) == null;
+    }
+
     public @Nullable String text(String name) {
         return switch (values.get(name)) {
             case null -> null;

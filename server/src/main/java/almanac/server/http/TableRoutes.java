@@ -19,6 +19,7 @@ import almanac.format.rule.Terms;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
+import almanac.readers.options.Fields;
 import almanac.server.config.Roster;
 import io.vertx.core.http.HttpMethod;
 import java.math.BigDecimal;
@@ -112,6 +113,7 @@ final class TableRoutes {
             reply.put("shards", found.table().base().file().shards());
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
+            reply.put("rules", RuleFields.write(found.settings().policy().effectiveRules()));
             reply.put("settings_tag", found.settings().tag());
             return Reply.json(reply);
         });
@@ -121,14 +123,25 @@ final class TableRoutes {
         TableName table = exchange.table();
         List<String> tags = Objects.requireNonNullElse(Conditions.ifMatch(exchange.request.headers()), List.of());
         return exchange.withFields(
-                List.of("copies", "shards", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
+                List.of(
+                        "copies",
+                        "shards",
+                        "overwrite_edits",
+                        "on_clash",
+                        "settle_hours",
+                        "allow_shrink",
+                        "max_removed_percent",
+                        "rules"),
+                body -> {
                     CopySettings held = CopySettings.of(
                             body, exchange.grant(), roster.atStart().setting("tenant_max_copies", 5));
                     Boolean overwriteEdits = body.flag("overwrite_edits");
                     EditPolicy policy = new EditPolicy(
                             body.choice("on_clash", Terms.OnClash.class),
                             body.decimal("settle_hours"),
-                            body.flag("allow_shrink"));
+                            body.flag("allow_shrink"),
+                            maxRemovedPercent(body),
+                            RuleFields.read(body.get("rules")));
                     return exchange.run(
                             () -> engine.tables()
                                     .configure(
@@ -141,6 +154,14 @@ final class TableRoutes {
                                             tags),
                             placement -> Reply.json(settings(placement)));
                 });
+    }
+
+    private static @Nullable Double maxRemovedPercent(Fields body) {
+        Double percent = body.decimal("max_removed_percent");
+        if (percent != null && percent > EditPolicy.ANY_PERCENT) {
+            throw ErrorCode.INVALID_REQUEST.because("max_removed_percent is from 0 to 100, or null for none.");
+        }
+        return body.isNull("max_removed_percent") ? Double.valueOf(EditPolicy.ANY_PERCENT) : percent;
     }
 
     private CompletableFuture<Reply> drop(Exchange exchange) {
@@ -221,13 +242,16 @@ final class TableRoutes {
                 fields("copies", placement.copies(), "overwrite_edits", placement.overwriteEdits());
         settings.put("shards", CopySettings.shardsOf(placement));
         settings.put("on_clash", policy.effectiveOnClash().name().toLowerCase(Locale.ROOT));
-        settings.put(
-                "settle_hours",
-                new BigDecimal(BigDecimal.valueOf(policy.effectiveSettleHours())
-                        .stripTrailingZeros()
-                        .toPlainString()));
+        settings.put("settle_hours", plain(policy.effectiveSettleHours()));
         settings.put("allow_shrink", policy.allowsShrink());
+        double percent = policy.effectiveMaxRemovedPercent();
+        settings.put("max_removed_percent", percent < EditPolicy.ANY_PERCENT ? plain(percent) : null);
+        settings.put("rules", RuleFields.write(policy.effectiveRules()));
         return settings;
+    }
+
+    private static BigDecimal plain(double number) {
+        return new BigDecimal(BigDecimal.valueOf(number).stripTrailingZeros().toPlainString());
     }
 
     private static Map<String, Object> layer(Layer layer) {
