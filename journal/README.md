@@ -93,6 +93,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Adding and removing nodes](changing-nodes.md)
 - [Planned stops, and changing the pointer nodes under load](planned-changes.md)
 - [Members in the map, and replacing lost nodes](members.md)
+- [Proof that a disk isn't old](proof.md)
 - [Nodes that come back at new addresses](new-addresses.md)
 - [Zones, and stopping behind a balancer](zones.md)
 - [TLS](tls.md)

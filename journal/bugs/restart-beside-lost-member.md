@@ -1,7 +1,7 @@
 # With one of three pointer nodes lost, restarting another stops writes
 
 Names: record-5, read-only-pointer
-State: open
+State: fixed
 
 ## Who found it
 
@@ -19,16 +19,18 @@ An upgrade from 0.1.0 with one of three store nodes down stops in the same way (
 
 A restarted node neither votes nor counts as ready until it has caught up from the others.
 
-## Why it is open
+## Fix
 
-Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. No fix was tried.
+A restarted process now has [proof from the machine's memory](../proof.md). After a reboot there is none, and the wait remains, for this reason.
+
+Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. 
 
 A read-only node could lend its log to a cold start, if it could start. That was weighed and not built. Without its exclusive lock and its `pid` file, `down` and `up` couldn't find the process; `up` couldn't open its log; and its other roles need a writable folder too. A writable copy of the folder ends the wait, with no force.
 
 ## Cost
 
-None.
+A small file in `/dev/shm`, and one swap for each start without proof.
 
 ## Test
 
-`PointerRecoveryTest.writesGoOnAfterARestartBesideALostMember`, which is expected to fail.
+`ComebackTest` and `RestartsTest`.

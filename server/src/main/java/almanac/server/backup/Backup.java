@@ -32,9 +32,11 @@ import almanac.format.snapshot.Snapshot;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.Disk;
 import almanac.server.identity.FolderTag;
+import almanac.server.identity.StoreRun;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
+import almanac.server.pointer.Runs;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
 import java.io.Closeable;
@@ -83,6 +85,8 @@ public final class Backup {
             Membership.FAMILY,
             Restarting.FAMILY,
             FolderTag.FAMILY,
+            StoreRun.FAMILY,
+            Runs.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,
             Recovered.FAMILY);

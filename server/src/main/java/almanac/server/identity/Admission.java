@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -43,6 +44,9 @@ public final class Admission {
     private volatile Standing standing;
     private volatile @Nullable FolderTag tag;
     private volatile boolean enrolled;
+    /** Whether the map has named the {@link StoreRun} of this process. */
+    private volatile boolean hasRun;
+
     private volatile @Nullable String refusal;
 
     public Admission(String self, Path folder, Witness witness, StoreNodeMarks store, Roster roster)
@@ -109,13 +113,37 @@ public final class Admission {
         // Once it is enrolled the node vouches for absences, so it must know all its peers by then.
         service.heed(roster.current());
         FolderTag own = tag;
-        enrolled = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
-        refusal = enrolled ? null : refusal;
+        OptionalLong run = service.run();
+        boolean isOwnFolder = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
+        if (isOwnFolder && run.isPresent() && !hasRun) {
+            enterRun(new StoreRun(run.getAsLong()), node, service);
+        }
+        enrolled = isOwnFolder && hasRun;
+        refusal = isOwnFolder ? null : refusal;
         if (enrolled) {
+            if (standing == Standing.SETTLED) {
+                service.continueRun();
+            }
             settle(point, node.catalog(), service.hasCaughtUp());
-        } else {
+        } else if (!isOwnFolder) {
+            hasRun = false;
             enrol(point, node, service);
         }
+    }
+
+    private void enterRun(StoreRun claimed, Node node, StoreService service) {
+        Catalog catalog = node.catalog();
+        if (!claimed.equals(catalog.get(StoreRun.FAMILY, self))) {
+            StoreRun run = new StoreRun(service.beginRun());
+            inTask(
+                    node,
+                    () -> catalog.update(transaction -> {
+                        if (!run.equals(catalog.get(StoreRun.FAMILY, self))) {
+                            transaction.replace(catalog.read(StoreRun.FAMILY, self), run);
+                        }
+                    }));
+        }
+        hasRun = true;
     }
 
     private void enrol(Point point, Node node, StoreService service) {

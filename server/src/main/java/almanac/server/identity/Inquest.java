@@ -52,6 +52,17 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
                 forced ? outdatedFolders(Point.of(map)) : Set.of());
     }
 
+    /** Whether the store knows of no era after the map's. Blocks, and fails while the store can't be asked. */
+    public boolean isOfLatestEra(Changes map) {
+        marks.glimpse(map);
+        List<Testimony> ofStore = marks.read().join();
+        Point point = Point.of(map);
+        return point != null
+                && !isUnmarked(ofStore)
+                && ofStore.stream()
+                        .allMatch(word -> word.seen() == null || point.judgeRunning(word.seen()) == Verdict.LEADS_ON);
+    }
+
     /** A map can't tell that a folder is old which has seen later swaps than it has: one of them may have enrolled it. */
     private Set<String> outdatedFolders(@Nullable Point map) {
         if (map == null) {

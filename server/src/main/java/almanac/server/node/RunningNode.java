@@ -108,7 +108,8 @@ public final class RunningNode implements AutoCloseable {
                 witnesses,
                 () -> roster.witnesses().nodes());
         PointerService pointerService = self.has(Role.POINTER)
-                ? own(PointerService.start(roster.contacts(), self, network, witness, inquest::approve))
+                ? own(PointerService.start(
+                        roster.contacts(), self, network, witness, PointerService.Approval.by(inquest)))
                 : null;
         Admission admission = self.has(Role.STORE) && inquest.marks() instanceof StoreNodeMarks stores
                 ? new Admission(self.id(), marked, witness, stores, roster)

@@ -27,6 +27,19 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 || (leader.voters().size() > 1 && leader.listed().contains(self.id())));
     }
 
+    /** Whether that leader can commit a barrier while this member is out. */
+    boolean hasQuorum(Report leader) {
+        return others.stream()
+                        .filter(other -> other.runs(leader.position().groupId())
+                                && leader.voters().contains(other.id()))
+                        .count()
+                >= majority(leader.voters());
+    }
+
+    boolean someoneIsBusy() {
+        return others.stream().anyMatch(other -> other.phase() == Phase.BUSY);
+    }
+
     /** Whether a leader that is not behind this member has no vote for it. */
     boolean selfIsSpare() {
         return leader().filter(leader ->
@@ -220,6 +233,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     private boolean hasLeftGroup(Report member) {
         return switch (member.phase()) {
             case BUSY -> false;
+            case RETURNING -> member.position().groupId() != groupId();
             case RUNNING -> !member.runs(groupId());
             case WAITING ->
                 all().noneMatch(founder ->

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.protocol.RaftPeer;
 
 /** The pointer nodes that this process knows: the members and seeds that it was given, and those that others have named. Any thread. */
 final class Contacts {
@@ -38,6 +39,14 @@ final class Contacts {
 
     Optional<NodeConfig> find(String id) {
         return all().stream().filter(node -> node.id().equals(id)).findAny();
+    }
+
+    NodeConfig known(String id) {
+        return find(id).orElseThrow(() -> new IllegalStateException("the address of " + id + " is unknown"));
+    }
+
+    RaftPeer peer(String id) {
+        return Admission.peer(id, known(id).host() + ":" + known(id).raftPort());
     }
 
     /** Looks up those of the nodes that are strangers. */

@@ -97,6 +97,11 @@ final class EraGuard implements NodeIdentity.Member {
         return new Changes(revision, true, changes);
     }
 
+    /** Whether no later era has followed that log's. Fails while the store can't be asked. */
+    boolean isOfLatestEra(Image log) throws IOException {
+        return approval.isOfLatestEra(log.map()) && mayInstall(log);
+    }
+
     /** Whether the image may replace what the disk holds, which may be the only log of another history. */
     boolean mayInstall(Image image) throws IOException {
         Point offered = Point.of(image.map());

@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import almanac.engine.port.PointerStore.Swap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ final class MapStateMachine extends BaseStateMachine {
 
     private final PointerMap map;
     private final long startTerm;
+    private final Pledge pledge;
     private final Path runFolder;
     private final Runnable onChange;
     private final AtomicLong appliedBytes = new AtomicLong();
@@ -43,7 +45,9 @@ final class MapStateMachine extends BaseStateMachine {
     private volatile @Nullable Path logFolder;
     private volatile @Nullable Path syncedSegment;
 
-    MapStateMachine(PointerMap map, List<RaftPeer> voters, long startTerm, Path runFolder, Runnable onChange) {
+    MapStateMachine(
+            PointerMap map, List<RaftPeer> voters, long startTerm, Pledge pledge, Path runFolder, Runnable onChange) {
+        this.pledge = pledge;
         this.runFolder = runFolder;
         this.settledVoters = voters;
         this.map = map;
@@ -54,13 +58,17 @@ final class MapStateMachine extends BaseStateMachine {
     }
 
     static byte[] apply(LogEntryProto entry, PointerMap map) {
-        return map.apply(
-                entry.getTerm(),
-                entry.getIndex(),
-                entry.hasStateMachineLogEntry()
-                        ? Wire.readEntry(
-                                entry.getStateMachineLogEntry().getLogData().toByteArray())
-                        : List.of());
+        return map.apply(entry.getTerm(), entry.getIndex(), swapsIn(entry));
+    }
+
+    static List<Swap> swapsIn(LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry()
+                ? Wire.readEntry(entry.getStateMachineLogEntry().getLogData().toByteArray())
+                : List.of();
+    }
+
+    Pledge pledge() {
+        return pledge;
     }
 
     @Override
@@ -77,6 +85,7 @@ final class MapStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        pledge.hold(entry.getTerm(), entry.getIndex());
         long before = map.revision();
         byte[] outcome = apply(entry, map);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -89,6 +98,7 @@ final class MapStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
+        pledge.hold(term, index);
         map.apply(term, index, List.of());
         super.notifyTermIndexUpdated(term, index);
     }

@@ -1,18 +1,22 @@
 package almanac.server.pointer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.FirstMembership;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.ProofFolder;
 import almanac.server.pointer.Report.Phase;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * Keeps this node in the Raft group, on one thread. A member never starts from its own disk, which may be old. It
  * {@linkplain #join joins} with an image that the others committed after it started or, when no quorum is left, waits
  * for all the voters, and one {@linkplain #found founds} a new group on the most advanced log. A crash at any step
- * leads back to the start. Only a process that has lived on, and so knows what it promised, may {@linkplain #resume resume}. While it leads, it brings the group's voters into line with the map.
+ * leads back to the start. Only one that knows what it promised may {@linkplain #resume resume}: a process that has lived
+ * on, or one with a {@link Comeback}. While it leads, it brings the group's voters into line with the map.
  * A spare only waits.
  */
 final class Member implements AutoCloseable {
@@ -59,6 +63,7 @@ final class Member implements AutoCloseable {
     private final NodeConfig node;
     private final Contacts contacts;
     private final MemberDisk disk;
+    private final ProofFolder proofs;
     private final EraGuard guard;
     private final MemberCalls calls;
     private final Runnable onChange;
@@ -82,6 +87,13 @@ final class Member implements AutoCloseable {
     /** Those of the last run, until this member joins anew or says that it waits. */
     private @Nullable Promises promises;
 
+    /** Until this process has run Ratis, or has said that it waits. */
+    private boolean mayComeBack = true;
+
+    private volatile @Nullable Comeback comeback;
+    /** See {@link Runs}. */
+    private volatile long runNumber;
+
     private final ProgressWatch progress;
     private final Succession succession;
     private @Nullable Position catchUpTarget;
@@ -91,6 +103,7 @@ final class Member implements AutoCloseable {
             ClusterConfig cluster,
             NodeConfig node,
             MemberDisk disk,
+            ProofFolder proofs,
             EraGuard guard,
             MemberCalls calls,
             Runnable onChange) {
@@ -98,6 +111,7 @@ final class Member implements AutoCloseable {
         this.node = node;
         this.contacts = new Contacts(cluster, calls);
         this.disk = disk;
+        this.proofs = proofs;
         this.guard = guard;
         this.calls = calls;
         this.onChange = onChange;
@@ -152,6 +166,28 @@ final class Member implements AutoCloseable {
         return Optional.ofNullable(own);
     }
 
+    /** Fails unless this member runs, or has a comeback. It may read the disk. Any thread. */
+    Word word() {
+        RaftRun run = run();
+        if (run == null) {
+            return Objects.requireNonNull(comeback, "it is in no group").word();
+        }
+        try {
+            Word word = new Word(
+                    node.id(),
+                    run.map().position().groupId(),
+                    runNumber,
+                    new Voters(run.voters(), run.formerVoters()),
+                    run.runs());
+            if (!run.equals(run())) {
+                throw new IOException("it has begun another run meanwhile");
+            }
+            return word;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     Report report() {
         State now = state;
         RaftRun run = now.run();
@@ -179,10 +215,7 @@ final class Member implements AutoCloseable {
         Map<String, Object> status = new LinkedHashMap<>();
         boolean isSpare = isSpare();
         status.put(
-                "role",
-                run != null
-                        ? run.role()
-                        : isSpare ? "spare" : self.phase().name().toLowerCase(Locale.ROOT));
+                "role", run != null ? run.role() : isSpare ? "spare" : self.phase() == Phase.BUSY ? "busy" : "waiting");
         status.put("ready", self.ready() || isSpare);
         status.put("era", self.position().era());
         status.put("term", self.term());
@@ -251,6 +284,9 @@ final class Member implements AutoCloseable {
         Optional<Report> leader = census.welcomingLeader();
         if (inviter.isPresent()) {
             join(inviter.get(), Wire.IMAGE);
+        } else if (mayComeBack && leader.filter(census::hasQuorum).isEmpty()) {
+            // A join that can't be committed would void the pledge for nothing.
+            mayComeBack = comeBack();
         } else if (leader.isPresent()) {
             join(leader.get(), Wire.JOIN);
         } else if (promises != null && census.barsColdStart() && !census.selfIsSpare()) {
@@ -263,10 +299,48 @@ final class Member implements AutoCloseable {
         }
     }
 
+    /** Resumes by the last process's pledge, or waits to. Returns whether that is still worth a try. */
+    private boolean comeBack() throws IOException {
+        if (comeback == null) {
+            comeback = Comeback.of(node.id(), proofs, disk, contacts).orElse(null);
+            if (comeback == null) {
+                return false;
+            }
+        }
+        Comeback back = comeback;
+        boolean hasPolled = state.phase() == Phase.RETURNING;
+        state = new State(
+                back.log().voters(),
+                Phase.RETURNING,
+                state.ticket(),
+                back.log().position(),
+                isForced(),
+                null,
+                List.of());
+        List<Word> words = calls.words(census.others().stream()
+                .map(other -> contacts.known(other.id()))
+                .toList());
+        if (back.word().isOutdatedBy(words) || census.selfIsSpare()) {
+            return false;
+        }
+        if (!back.word().isConfirmedBy(words)) {
+            note("waiting for a leader, or for " + census.absent() + " to start");
+            return !hasPolled || census.barsColdStart() || census.someoneIsBusy();
+        }
+        if (guard.isOfLatestEra(back.log())) {
+            runNumber = back.pledge().run();
+            // After a failure it is the promises in memory that count.
+            mayComeBack = false;
+            resume(back.promises(disk, contacts));
+        }
+        return false;
+    }
+
     /** The leader answers {@link Wire#JOIN} only after committing a barrier, which this member had no part in. */
     private void join(Report source, String path) throws IOException {
+        comeback = null;
         state = busy(state.ticket());
-        Admission admission = fetch(source, path);
+        Admission admission = fetch(source, path + "?member=" + URLEncoder.encode(node.id(), UTF_8));
         if (path.equals(Wire.JOIN)) {
             // The group works. Left for a later stop, the override would give up swaps that the operator never did.
             disk.endForce();
@@ -275,6 +349,7 @@ final class Member implements AutoCloseable {
             await();
             return;
         }
+        runNumber = Runs.of(node.id(), admission.image());
         begin(admission, admission.image().position().term(), List.of());
         note("joined with an image from " + source.id());
     }
@@ -285,12 +360,17 @@ final class Member implements AutoCloseable {
         promises = null;
         List<LogEntryProto> entries = disk.entriesAfter(made);
         promises = made;
-        start(disk.install(made.applied().image(), entries), made.applied(), made.term(), List.of());
+        start(made.applied(), entries, made.term(), List.of());
         note("resumed from its own log");
     }
 
     private void await() throws IOException {
         promises = null;
+        mayComeBack = false;
+        comeback = null;
+        if (state.phase() != Phase.WAITING) {
+            Pledge.withdraw(proofs);
+        }
         if (own == null) {
             own = disk.load().orElse(NOTHING);
             ownMembers = Membership.of(own.map());
@@ -299,8 +379,8 @@ final class Member implements AutoCloseable {
         if (ownMembers != null) {
             contacts.lookUp(electors.all(), ownMembers);
         }
-        boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
-        state = new State(electors, Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
+
+        state = new State(electors, Phase.WAITING, state.ticket(), own.position(), isForced(), null, List.of());
         String obstacle = guard.obstacle();
         if (obstacle != null) {
             note(obstacle);
@@ -313,6 +393,10 @@ final class Member implements AutoCloseable {
         } else {
             note("waiting for a leader or a cold start");
         }
+    }
+
+    private boolean isForced() {
+        return disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
     }
 
     /** A founder's disk may fail at any step, even once Ratis runs, so every try sends it to the back of the queue. */
@@ -356,8 +440,9 @@ final class Member implements AutoCloseable {
         if (!census.equals(poll())) {
             return false;
         }
+        runNumber = Runs.of(node.id(), first);
         begin(
-                new Admission(voters.stream().map(this::peer).toList(), first),
+                new Admission(voters.stream().map(contacts::peer).toList(), first),
                 first.position().term(),
                 census.tickets());
         note("cold start at revision " + first.map().revision()
@@ -366,7 +451,8 @@ final class Member implements AutoCloseable {
     }
 
     private Image fetchLog(Report source) throws IOException {
-        Image log = Image.read(calls.download(known(source.id()), Wire.LOG).join());
+        Image log =
+                Image.read(calls.download(contacts.known(source.id()), Wire.LOG).join());
         if (!log.position().equals(source.position())) {
             throw new IOException(source.id() + " no longer has the log that it reported");
         }
@@ -426,7 +512,7 @@ final class Member implements AutoCloseable {
             handOver();
         }
         if (run.leads()) {
-            census.nextVoters(run.wantedVoters()).ifPresent(next -> run.changeVoters(next, this::peer));
+            census.nextVoters(run.wantedVoters()).ifPresent(next -> run.changeVoters(next, contacts::peer));
         }
         run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
     }
@@ -464,7 +550,7 @@ final class Member implements AutoCloseable {
 
     private Admission fetch(Report source, String path) throws IOException {
         Admission admission =
-                Admission.read(calls.download(known(source.id()), path).join());
+                Admission.read(calls.download(contacts.known(source.id()), path).join());
         if (admission.image().position().groupId() != source.position().groupId()) {
             throw new IOException(source.id() + " has moved to another group");
         }
@@ -475,15 +561,24 @@ final class Member implements AutoCloseable {
         state = busy(random.nextLong());
         own = null;
         promises = null;
-        start(disk.install(admission.image()), admission, term, invited);
+        start(admission, List.of(), term, invited);
     }
 
-    private void start(Path folder, Admission admission, long term, List<Long> invited) throws IOException {
-        RaftRun run = new RaftRun(cluster, node, folder, admission, term, onChange);
+    private void start(Admission admission, List<LogEntryProto> entries, long term, List<Long> invited)
+            throws IOException {
+        mayComeBack = false;
+        Path folder = disk.install(admission.image(), entries);
+        Position applied = admission.image().position();
+        Position logEnd = entries.isEmpty()
+                ? applied
+                : applied.at(entries.getLast().getTerm(), entries.getLast().getIndex());
+        Pledge pledge = new Pledge(proofs, runNumber, term, logEnd, contacts.all());
+        RaftRun run = new RaftRun(cluster, node, folder, admission, term, pledge, onChange);
         guard.follow(admission.image(), run.map());
         promises = null;
         progress.startOver();
         state = new State(Voters.UNKNOWN, Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
+        comeback = null;
     }
 
     private void stopToResume(RaftRun run) {
@@ -505,14 +600,6 @@ final class Member implements AutoCloseable {
                 LOG.warn("Ratis did not close cleanly", e);
             }
         }
-    }
-
-    private NodeConfig known(String id) {
-        return contacts.find(id).orElseThrow(() -> new IllegalStateException("the address of " + id + " is unknown"));
-    }
-
-    private RaftPeer peer(String id) {
-        return Admission.peer(id, known(id).host() + ":" + known(id).raftPort());
     }
 
     private State busy(long ticket) {

@@ -18,8 +18,10 @@ import io.vertx.core.http.PoolOptions;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP calls to pointer nodes, on an event loop of their own. */
@@ -93,10 +95,26 @@ final class MemberCalls implements AutoCloseable {
         return result.completeOnTimeout(null, 2 * ANSWER_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Of those that give one soon. Blocks. */
+    List<Word> words(List<NodeConfig> members) {
+        return members.stream()
+                .map(member -> ask(member, Wire.WORD, Word::read)
+                        .thenApply(Optional::of)
+                        .exceptionally(_ -> Optional.empty()))
+                .toList()
+                .stream()
+                .flatMap(answer -> answer.join().stream())
+                .toList();
+    }
+
     CompletableFuture<Silence> silence(NodeConfig member) {
-        CompletableFuture<Silence> result = new CompletableFuture<>();
-        context.runOnContext(_ -> post(member, Wire.SILENCE, EMPTY, ANSWER_MILLIS)
-                .map(Silence::read)
+        return ask(member, Wire.SILENCE, Silence::read);
+    }
+
+    private <T> CompletableFuture<T> ask(NodeConfig member, String path, Function<byte[], T> reader) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        context.runOnContext(_ -> post(member, path, EMPTY, ANSWER_MILLIS)
+                .map(reader)
                 .onComplete(result::complete, result::completeExceptionally));
         return result;
     }

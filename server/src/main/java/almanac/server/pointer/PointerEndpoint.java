@@ -15,7 +15,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +101,8 @@ final class PointerEndpoint implements AutoCloseable {
             member.waitingLog()
                     .ifPresentOrElse(
                             log -> sendImage(response, log::toBytes), () -> refuse(response, 503, "it is not waiting"));
+        } else if (path.equals(Wire.WORD)) {
+            reply(response, CompletableFuture.supplyAsync(() -> member.word().toBytes(), imageThread));
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {
@@ -127,7 +128,7 @@ final class PointerEndpoint implements AutoCloseable {
         } else if (path.equals(Wire.JOIN)) {
             sendImage(
                     response,
-                    run.submit(UUID.randomUUID(), 0, Wire.entry(List.of()))
+                    run.beginRunOf(request.getParam("member"))
                             .thenApplyAsync(_ -> run.admission().toBytes(), imageThread));
         } else {
             refuse(response, 404, "no such call");

@@ -108,7 +108,7 @@ final class PointerMap {
         }
     }
 
-    private @Nullable Change find(String key) {
+    synchronized @Nullable Change find(String key) {
         Integer slot = slots.get(key);
         return slot == null ? null : entries.get(slot);
     }

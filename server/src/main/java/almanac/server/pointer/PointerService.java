@@ -6,6 +6,7 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.SavedMembers;
+import almanac.server.disk.ProofFolder;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
@@ -40,6 +41,25 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
     /** Decides on a cold start, as {@link Inquest#approve} does. */
     public interface Approval {
         Inquest.Findings approve(Changes map, boolean forced, @Nullable Point shown);
+
+        /** As {@link Inquest#isOfLatestEra}. Where there is no store, nothing speaks against it. */
+        default boolean isOfLatestEra(Changes map) {
+            return true;
+        }
+
+        static Approval by(Inquest inquest) {
+            return new Approval() {
+                @Override
+                public Inquest.Findings approve(Changes map, boolean forced, @Nullable Point shown) {
+                    return inquest.approve(map, forced, shown);
+                }
+
+                @Override
+                public boolean isOfLatestEra(Changes map) {
+                    return inquest.isOfLatestEra(map);
+                }
+            };
+        }
     }
 
     private final EraGuard guard;
@@ -54,7 +74,8 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
         MemberDisk disk = disk(cluster, node);
         this.guard = new EraGuard(witness, approval, disk);
         this.calls = new MemberCalls(network);
-        this.member = new Member(cluster, node, disk, guard, calls, feed::wake);
+        this.member = new Member(
+                cluster, node, disk, ProofFolder.of(node.id(), cluster.folderOf(node)), guard, calls, feed::wake);
         this.endpoint = new PointerEndpoint(network, member, feed);
     }
 

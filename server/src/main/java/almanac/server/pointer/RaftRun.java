@@ -1,14 +1,17 @@
 package almanac.server.pointer;
 
 import almanac.engine.catalog.Membership;
+import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -20,6 +23,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -59,13 +63,20 @@ final class RaftRun implements AutoCloseable {
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
-    RaftRun(ClusterConfig cluster, NodeConfig node, Path folder, Admission admission, long term, Runnable onChange)
+    RaftRun(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Path folder,
+            Admission admission,
+            long term,
+            Pledge pledge,
+            Runnable onChange)
             throws IOException {
         Image image = admission.image();
         this.settings = RaftSettings.of(cluster);
         this.folder = folder;
         this.map = new PointerMap(image, settings.ringBytes());
-        this.machine = new MapStateMachine(map, admission.voters(), term, folder, onChange);
+        this.machine = new MapStateMachine(map, admission.voters(), term, pledge, folder, onChange);
         this.nextSnapshotAtBytes = settings.snapshotBytes();
 
         RaftGate gate =
@@ -126,6 +137,31 @@ final class RaftRun implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** A barrier that voids the member's earlier pledges. */
+    CompletableFuture<?> beginRunOf(String member) {
+        return submit(UUID.randomUUID(), 0, Wire.entry(List.of(Wire.swaps(List.of(Runs.next(map, member))))))
+                .thenAccept(outcome -> {
+                    if (!(Wire.readOutcome(outcome).results().getFirst() instanceof SwapResult.Applied)) {
+                        throw new IllegalStateException("another run of " + member + " has begun meanwhile");
+                    }
+                });
+    }
+
+    /** The latest {@linkplain Runs run} of each voter in the log. It may read the disk. */
+    Map<String, Long> runs() throws IOException {
+        long applied = map.position().index();
+        Map<String, Long> runs = new HashMap<>();
+        listed().forEach(member -> runs.put(member, Runs.of(member, map)));
+        for (long index = applied + 1; index < division.getRaftLog().getNextIndex(); index++) {
+            LogEntryProto entry = division.getRaftLog().get(index);
+            if (entry == null) {
+                throw new IOException("the log has just changed");
+            }
+            Runs.raise(runs, MapStateMachine.swapsIn(entry));
+        }
+        return runs;
     }
 
     /**

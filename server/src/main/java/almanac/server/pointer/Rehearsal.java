@@ -48,7 +48,7 @@ final class Rehearsal {
             feed.start();
             for (NodeConfig node : cast) {
                 Path run = new MemberDisk(folder.resolve(node.id())).install(admission.image());
-                runs.add(new RaftRun(stage, node, run, admission, 1, feed::wake));
+                runs.add(new RaftRun(stage, node, run, admission, 1, Pledge.unkept(), feed::wake));
             }
             return lead(runs, feed, isCalledOff);
         } finally {

@@ -35,6 +35,8 @@ record Report(
     enum Phase {
         /** Reading its disk, fetching an image, starting or stopping. */
         BUSY,
+        /** Restarted with a {@link Comeback}, and so perhaps still in its group. */
+        RETURNING,
         /** Out of every group, with a log that won't change while its ticket stays the same. */
         WAITING,
         RUNNING

@@ -7,19 +7,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a follower from acknowledging entries that it hasn't synced. Ratis answers at once for those that it already
  * holds in memory, and keeps replies in order only within one stream, so a resend on a new stream would overtake the
  * sync. Here the order holds across streams, which delays no reply while there is only one.
+ *
+ * <p>Each vote, acknowledgement and word of a commit also enters the {@link Pledge} here, before it leaves.
  */
 final class SyncedAppends {
     /** gRPC with this in front of the server. Ratis makes it from its name. */
@@ -36,7 +48,35 @@ final class SyncedAppends {
                 public GrpcServices newRaftServerRpc(RaftServer server) {
                     return super.newRaftServerRpc(new SyncedAppends(server).asServer());
                 }
+
+                @Override
+                public LogAppender newLogAppender(
+                        RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
+                    return new PledgingAppender(leader, state, follower);
+                }
             };
+        }
+    }
+
+    /** A leader's own log counts toward a commit, and a follower may hear of that before the leader applies it. */
+    private static final class PledgingAppender extends GrpcLogAppender {
+        PledgingAppender(RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
+            super(leader, state, follower);
+        }
+
+        @Override
+        public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+                throws RaftLogIOException {
+            AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+            if (request != null) {
+                Pledge pledge = machineOf(getServer()).pledge();
+                pledge.enter(request.getLeaderTerm());
+                TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
+                if (committed != null) {
+                    pledge.hold(committed.getTerm(), committed.getIndex());
+                }
+            }
+            return request;
         }
     }
 
@@ -57,7 +97,13 @@ final class SyncedAppends {
                 return append(request);
             }
             try {
-                return method.invoke(server, arguments);
+                Object result = method.invoke(server, arguments);
+                if (result instanceof RequestVoteReplyProto vote) {
+                    machineOf(divisionOf(vote.getServerReply().getRaftGroupId()))
+                            .pledge()
+                            .enter(vote.getTerm());
+                }
+                return result;
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             }
@@ -71,23 +117,33 @@ final class SyncedAppends {
         settled = CompletableFuture.allOf(settled, reply).handle((_, _) -> true);
         return settled.thenCompose(_ -> reply).thenApply(answer -> {
             if (answer.getResult() == AppendResult.SUCCESS) {
-                requireSynced(request, answer.getMatchIndex());
+                acknowledge(request, answer.getMatchIndex());
             }
             return answer;
         });
     }
 
     /** The first attempt's write may have failed. A refusal ends the stream, and the leader sends the entries again. */
-    private void requireSynced(AppendEntriesRequestProto request, long index) {
+    private void acknowledge(AppendEntriesRequestProto request, long index) {
         try {
-            RaftServer.Division division = server.getDivision(
-                    ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
-            if (division.getRaftLog().getFlushIndex() < index
-                    || ((MapStateMachine) division.getStateMachine()).logFailure() != null) {
+            RaftServer.Division division = divisionOf(request.getServerRequest().getRaftGroupId());
+            MapStateMachine machine = machineOf(division);
+            if (division.getRaftLog().getFlushIndex() < index || machine.logFailure() != null) {
                 throw new IOException("entry " + index + " is not synced");
             }
+            LogEntryProto last = request.getEntriesList().getLast();
+            machine.pledge().enter(request.getLeaderTerm());
+            machine.pledge().hold(last.getTerm(), last.getIndex());
         } catch (IOException e) {
             throw new CompletionException(e);
         }
+    }
+
+    private RaftServer.Division divisionOf(RaftGroupIdProto group) throws IOException {
+        return server.getDivision(ProtoUtils.toRaftGroupId(group));
+    }
+
+    private static MapStateMachine machineOf(RaftServer.Division division) {
+        return (MapStateMachine) division.getStateMachine();
     }
 }

@@ -23,6 +23,7 @@ final class Wire {
     static final String MEMBERS = "/members";
     static final String REPORT = "/report";
     static final String SILENCE = "/silence";
+    static final String WORD = "/word";
     /** Has a member pass a call on: {@code to} names another member, and {@code uri} the call. */
     static final String ONWARD = "/onward";
 

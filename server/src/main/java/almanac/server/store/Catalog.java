@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * lock, and lookups don't.
  */
 final class Catalog {
-    private record Entry(Stored stored, long arrival, long arrivedAtNanos) {}
+    private record Entry(Stored stored, long arrival, long arrivedAtNanos, int slot) {}
+
+    private final Ledger ledger;
 
     private final Map<String, Entry> byName = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<String, Entry> inNameOrder = new ConcurrentSkipListMap<>();
@@ -36,6 +38,10 @@ final class Catalog {
     private long lastArrival;
     private volatile long largeBytes;
     private volatile long largeFiles;
+
+    Catalog(Ledger ledger) {
+        this.ledger = ledger;
+    }
 
     @Nullable
     Stored find(String name) {
@@ -55,7 +61,7 @@ final class Catalog {
         if (!condition.test(old == null ? null : old.stored)) {
             return stored;
         }
-        Entry entry = new Entry(stored, lastArrival + 1, System.nanoTime());
+        Entry entry = new Entry(stored, lastArrival + 1, System.nanoTime(), ledger.add(stored.seal()));
         count(stored, 1);
         byName.put(name, entry);
         inNameOrder.put(name, entry);
@@ -131,6 +137,7 @@ final class Catalog {
             return null;
         }
         inArrivalOrder.remove(entry.arrival);
+        ledger.remove(entry.slot);
         count(entry.stored, -1);
         return entry.stored;
     }

@@ -36,7 +36,7 @@ final class LocalObjects implements AutoCloseable {
 
     private static final String FORMAT_AND_LOCK = "format-1";
 
-    private final Catalog catalog = new Catalog();
+    private final Catalog catalog;
     private final HiddenRecords hidden = new HiddenRecords(record ->
             publish(record, old -> old == null || record.seal().supersedes(old.seal())));
     private final RecentObjects recent;
@@ -53,9 +53,16 @@ final class LocalObjects implements AutoCloseable {
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
 
-    LocalObjects(Path folder, StoreSettings settings, HeapShares heap, LogFile.Reopening oldLogs, Troubles troubles)
+    LocalObjects(
+            Path folder,
+            StoreSettings settings,
+            HeapShares heap,
+            Ledger ledger,
+            LogFile.Reopening oldLogs,
+            Troubles troubles)
             throws IOException {
         this.oldLogs = oldLogs;
+        catalog = new Catalog(ledger);
         recent = new RecentObjects(heap.heapBytes());
         for (Path path : Disk.durableFiles(folder)) {
             // Records of a newer format would look like damage, and their logs would be deleted.

@@ -210,7 +210,7 @@ final class PeerFollower {
                         .limit(limit));
     }
 
-    /** For a peer that can't have shared a put with this node before this process started. */
+    /** For a peer that can't have shared a put with this node before this process started, or none that this node has lost. */
     void excuse() {
         compared = new Comparison(wanted.get(), Collections.emptyNavigableMap(), false);
     }

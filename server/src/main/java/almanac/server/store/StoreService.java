@@ -12,6 +12,7 @@ import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.disk.Disk;
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Threads;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -50,6 +52,7 @@ public final class StoreService implements AutoCloseable {
     private final Troubles troubles;
     private final BooleanSupplier inDoubt;
     private final Path folder;
+    private final Ledger ledger;
     private final LocalObjects objects;
     private final LocalReads reads;
     private final LaneServer prompt;
@@ -79,7 +82,8 @@ public final class StoreService implements AutoCloseable {
         this.inDoubt = inDoubt;
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
-        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), logs, troubles);
+        ledger = new Ledger(ProofFolder.of(node.id(), cluster.folderOf(node)));
+        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), ledger, logs, troubles);
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);
@@ -141,8 +145,8 @@ public final class StoreService implements AutoCloseable {
     }
 
     /**
-     * True once this node has copied what it lacked from every peer. It can't tell whether its own disk is old, and any
-     * one peer may have the only other copy of an object, so no peer can be left out.
+     * True once this node has copied what it lacked from every peer. Any one peer may have the only other
+     * copy of an object, so none can be left out without {@linkplain #continueRun proof} that this node has lost nothing.
      */
     public boolean isReady() {
         return hasCompared() && peers.followers().allMatch(PeerFollower::isReconciled);
@@ -160,7 +164,33 @@ public final class StoreService implements AutoCloseable {
 
     /** The node is ready again only once it has copied what it lacks, as after a start. */
     public void reconcileAnew() {
+        ledger.setWhole(false);
         peers.reconcileAnew();
+    }
+
+    /** That of the last process, if the disk has all that it confirmed, and otherwise a new one. Empty until the disk is read. */
+    public OptionalLong run() {
+        return recovered ? OptionalLong.of(ledger.run()) : OptionalLong.empty();
+    }
+
+    /** For a run that the map doesn't name, since another process may have confirmed objects meanwhile. */
+    public long beginRun() {
+        ledger.beginRun();
+        return ledger.run();
+    }
+
+    /**
+     * Is called again and again, by the thread that enrols the node, while the map names its run and it holds its share. If it
+     * lacked nothing of its own earlier in that run, it does without the peers that don't answer.
+     */
+    public void continueRun() {
+        if (ledger.isWhole()) {
+            peers.followers()
+                    .filter(follower -> !follower.hasCompared() && follower.isCutOff())
+                    .forEach(PeerFollower::excuse);
+        } else if (hasCaughtUp() && peers.followers().noneMatch(PeerFollower::isNeeded)) {
+            ledger.setWhole(true);
+        }
     }
 
     /** Takes in the members, which must be no older than this process. Until the first call it must be in doubt. */
@@ -275,8 +305,21 @@ public final class StoreService implements AutoCloseable {
         }
     }
 
+    private void takeOverLedger() {
+        try {
+            ledger.takeOver();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void recoverAndStartChores() {
         while (!recover()) {
+            if (isClosingWithin(MILLISECONDS.toNanos(RECOVER_RETRY_MILLIS))) {
+                return;
+            }
+        }
+        while (!troubles.attempt("note the store's objects", this::takeOverLedger)) {
             if (isClosingWithin(MILLISECONDS.toNanos(RECOVER_RETRY_MILLIS))) {
                 return;
             }

@@ -13,6 +13,7 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.Update;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.ProofFolder;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
@@ -133,7 +134,24 @@ final class PointerGroup implements AutoCloseable {
         awaitReady();
     }
 
+    /** As a reboot, which leaves no proof. */
     void stop(int... members) {
+        crash(members);
+        for (int member : members) {
+            try {
+                proofs(member).forget();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    ProofFolder proofs(int member) {
+        return ProofFolder.of(node(member).id(), folder(member));
+    }
+
+    /** Ends only the processes. */
+    void crash(int... members) {
         IntStream.of(members)
                 .parallel()
                 .forEach(member -> running.remove(member).close());
@@ -212,6 +230,7 @@ final class PointerGroup implements AutoCloseable {
         mirror.entries.forEach((key, change) -> values.put(key, new String(change.value(), UTF_8)));
         values.remove(Membership.FAMILY.key(""));
         values.remove(Identity.FAMILY.key(""));
+        values.keySet().removeIf(key -> key.startsWith(Runs.FAMILY.prefix()));
         return values;
     }
 

@@ -52,6 +52,7 @@ class SyncedAppendsTest {
                                         .toList(),
                                 image),
                         START.term(),
+                        Pledge.unkept(),
                         () -> {})) {
             ManagedChannel channel = NettyChannelBuilder.forAddress(
                             "127.0.0.1", group.node(0).raftPort())

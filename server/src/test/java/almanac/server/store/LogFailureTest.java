@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -169,7 +170,7 @@ class LogFailureTest {
 
     @Test
     void oneReadErrorIsNotNoticed() throws IOException {
-        Catalog catalog = new Catalog();
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
         catalog.add(append("sound"), _ -> true);
         LocalReads reads = new LocalReads(catalog);
         disk.failsNextRead = true;

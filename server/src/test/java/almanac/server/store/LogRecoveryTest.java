@@ -11,6 +11,7 @@ import almanac.engine.core.Role;
 import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.Disk;
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -179,6 +180,7 @@ class LogRecoveryTest {
                 folder,
                 StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())),
                 HeapShares.ofThisProcess(List.of(Role.STORE)),
+                new Ledger(ProofFolder.NONE),
                 LogFile.FROM_DISK,
                 new Troubles(() -> 0));
         objects.recover();

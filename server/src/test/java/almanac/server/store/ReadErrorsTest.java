@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,7 +37,7 @@ class ReadErrorsTest {
         prefix.get(0, sealed);
         object = Files.write(Files.createDirectory(folder.resolve("large")).resolve("object"), sealed);
         another = Files.writeString(folder.resolve("another"), "x");
-        Catalog catalog = new Catalog();
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
         catalog.add(new Stored.InFile(Seal.verified("object", ByteBuffer.wrap(sealed)), object), _ -> true);
         reads = new LocalReads(catalog);
         assertThat(found()).isEqualTo(Wire.Found.YES);
@@ -116,7 +117,7 @@ class ReadErrorsTest {
     }
 
     private Catalog recover() throws IOException {
-        Catalog catalog = new Catalog();
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
         BulkSyncs syncs = new BulkSyncs(StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())));
         new LargeObjectFiles(folder.resolve("large"), syncs).recover().forEach(file -> catalog.add(file, _ -> true));
         reads = new LocalReads(catalog);

@@ -1,0 +1,47 @@
+# Proof that a disk isn't old
+
+A model designed and built this, and wrote this file.
+
+## The problem
+
+With one of three pointer or store nodes lost, an ordinary restart of another stopped all writes until a person acted. [The survivors can't tell](bugs/restart-beside-lost-member.md)
+a sound disk from one that was rolled back, so the proof must lie outside the disk. A file in a tmpfs outlives the process, and no restored disk touches it. It needs no boot id, since it dies with the boot.
+
+## A voter
+
+The *pledge* holds the highest term in which the member voted or led, and the furthest entry that it acknowledged. Each is a store into a mapped page, so it costs no system call.
+
+| Where to note an entry | |
+|---|---|
+| Ratis's flush hook | It runs *before* the write, so a crash between the two would void the proof, and it is skipped when a segment ends |
+| On a leader, when it applies the entry | A follower may hear of the commit first, and feed it to copies |
+| **Before an acknowledgement leaves, and before a commit is applied or sent** | Chosen. The first plan had only the acknowledgements, and forgot that a leader's own log counts toward a commit |
+
+A candidate's vote for itself is not noted. It matters only if the candidate wins, and then the term is noted before its first message.
+
+**Stale pledges.** A volume can run on another machine and come back rolled back, to meet its old pledge. So each join is a swap that raises the member's *run*, and a member resumes only within a majority whose
+logs name no later run of any of them. Uncommitted entries count, since a voter may not yet know that it committed one. That is why a member with a pledge doesn't ask a leader that has no quorum to let it join: the entry would void the pledge for nothing.
+
+Members that all came back from before a cold start would confirm each other. So the store must know of no later era, as for a cold start.
+
+A restart of all processes now resumes the group, where it was a cold start. Resuming only when a member is away was the first idea, but members start one after another, so the first two would have resumed anyway.
+A log names its voters' addresses, so a pledge is void once one has changed.
+
+### The model
+
+[experiments/proof](../experiments/proof/voters.pml) has three voters on two hosts each, in Spin. A disk may come back with any prefix of its log, or with the log before its last truncation.
+
+With three terms, three entries and two crashes, the whole search had 112 million states and no fault, in 265 s. Each rule is needed: with a third crash allowed, Spin finds a lost entry or a term led twice
+without the term, the acknowledgements, the leader's commits or the runs. A whole search with three crashes was stopped for want of memory.
+
+The model has no changes of voters, no eras and no group of five. Those rest on the argument beside `Word`, and on tests.
+
+## A store node
+
+| What to keep | |
+|---|---|
+| A counter, on the disk and in memory | A copy of a live folder can have a new counter and old logs, and a lost file goes unnoticed |
+| A sum of the objects' hashes | After a crash the disk may have more than was confirmed, so the sums differ |
+| **A fingerprint of each object** | Chosen: 8 bytes, beside about 400 that each takes in the heap. The test is exact: all that was confirmed is there |
+
+Its run is in the map too, and here the test is simple, since a store node passes a barrier before it takes writes. A node with proof still waits for the peers that answer, so that `ready` means in a rolling restart what it meant before.

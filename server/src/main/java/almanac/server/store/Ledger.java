@@ -1,0 +1,134 @@
+package almanac.server.store;
+
+import almanac.server.disk.ProofFolder;
+import almanac.server.disk.Seal;
+import almanac.server.net.Versions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * A fingerprint of each object that this node has confirmed and not deleted, kept in the {@link ProofFolder}. If the next
+ * process finds them all on the disk, and the map still names their <em>run</em>, the node has lost nothing.
+ *
+ * <p>The file is an array of longs: the format, the run, whether the node lacked nothing that it had ever confirmed, and
+ * then the slots. A free slot holds 0, or the negated number of the next free one. Any thread.
+ */
+final class Ledger {
+    private static final String FILE = "store";
+    private static final int FORMAT = 0;
+    private static final int RUN = 1;
+    private static final int WHOLE = 2;
+    private static final int FIRST_SLOT = 3;
+    private static final int LEAST_LONGS = 1 << 12;
+
+    private final ProofFolder proofs;
+    /** On the heap until the catalog is known, since the last process's file must last until then. */
+    private MemorySegment longs = MemorySegment.ofArray(new long[LEAST_LONGS]);
+
+    private boolean isKept;
+    private int unused = FIRST_SLOT;
+    private int lastFreed;
+
+    Ledger(ProofFolder proofs) {
+        this.proofs = proofs;
+    }
+
+    /** Once all that the disk holds has been added: goes on with the last process's run if none of its objects is missing. */
+    synchronized void takeOver() throws IOException {
+        LongBuffer last = proofs.read(FILE)
+                .orElse(ByteBuffer.allocate(0))
+                .order(ByteOrder.nativeOrder())
+                .asLongBuffer();
+        long[] held =
+                LongStream.range(FIRST_SLOT, unused).map(this::get).sorted().toArray();
+        boolean isIntact = last.limit() >= FIRST_SLOT
+                && last.get(FORMAT) == Versions.FORMAT
+                && LongStream.range(FIRST_SLOT, last.limit())
+                        .map(slot -> last.get((int) slot))
+                        .allMatch(print -> print <= 0 || Arrays.binarySearch(held, print) >= 0);
+        set(FORMAT, Versions.FORMAT);
+        if (isIntact) {
+            set(RUN, last.get(RUN));
+            set(WHOLE, last.get(WHOLE));
+        } else {
+            beginRun();
+        }
+        longs = proofs.begin(FILE, longs.toArray(ValueLayout.JAVA_BYTE));
+        isKept = true;
+    }
+
+    synchronized long run() {
+        return get(RUN);
+    }
+
+    synchronized void beginRun() {
+        set(WHOLE, 0);
+        set(RUN, new SecureRandom().nextLong());
+    }
+
+    synchronized boolean isWhole() {
+        return get(WHOLE) != 0;
+    }
+
+    synchronized void setWhole(boolean whole) {
+        set(WHOLE, whole ? 1 : 0);
+    }
+
+    /** Before the object is confirmed. Returns its slot. */
+    synchronized int add(Seal seal) {
+        int slot = lastFreed;
+        if (slot != 0) {
+            lastFreed = (int) -get(slot);
+        } else {
+            if (unused == longs.byteSize() / Long.BYTES) {
+                grow();
+            }
+            slot = unused++;
+        }
+        set(slot, fingerprint(seal));
+        return slot;
+    }
+
+    /** Before the object leaves the disk. */
+    synchronized void remove(int slot) {
+        set(slot, -lastFreed);
+        lastFreed = slot;
+    }
+
+    private void grow() {
+        if (!isKept) {
+            longs = MemorySegment.ofArray(new long[2 * unused]).copyFrom(longs);
+            return;
+        }
+        try {
+            longs = proofs.begin(FILE, Arrays.copyOf(longs.toArray(ValueLayout.JAVA_BYTE), 2 * unused * Long.BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long get(long index) {
+        return longs.getAtIndex(ValueLayout.JAVA_LONG, index);
+    }
+
+    private void set(long index, long value) {
+        longs.setAtIndex(ValueLayout.JAVA_LONG, index, value);
+    }
+
+    /** Above zero. */
+    private static long fingerprint(Seal seal) {
+        long hash = seal.digest();
+        for (int at = 0; at < seal.name().length(); at++) {
+            hash = Long.rotateLeft((hash ^ seal.name().charAt(at)) * 0x9e3779b97f4a7c15L, 29);
+        }
+        return hash >>> 1 | 1;
+    }
+}

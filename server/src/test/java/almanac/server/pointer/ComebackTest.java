@@ -1,0 +1,150 @@
+package almanac.server.pointer;
+
+import static almanac.server.pointer.PointerGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.PointerStore.Changes;
+import almanac.server.identity.Inquest;
+import almanac.server.identity.Point;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ComebackTest {
+    private static final Voters THREE = Voters.of(List.of("a", "b", "c"));
+    private static final Voters FIVE = Voters.of(List.of("a", "b", "c", "d", "e"));
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void writesGoOnAfterRestartsBesideALostMember() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.stop(2);
+            group.put("first", "kept");
+            group.crash(1);
+            group.start(1);
+            group.put("second", "kept");
+            group.crash(0, 1);
+            group.start(0, 1);
+            group.put("third", "kept");
+
+            assertThat(group.read()).containsOnlyKeys("first", "second", "third");
+        }
+    }
+
+    @Test
+    void rolledBackDiskDoesNotComeBack() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(1);
+            group.saveDisk(1);
+            group.startAll();
+            leaveTheLastSwapOnlyOnOneAndTwo(group);
+            group.rollBack(1);
+
+            assertWaitsForTwo(group);
+        }
+    }
+
+    @Test
+    void diskThatLacksOnlyTheLastSwapDoesNotComeBack() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "old");
+            group.saveDisk(1);
+            leaveTheLastSwapOnlyOnOneAndTwo(group);
+            group.rollBack(1);
+
+            assertWaitsForTwo(group);
+        }
+    }
+
+    @Test
+    void pledgeFromBeforeARunOnAnotherMachineIsVoid() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(1);
+            group.saveDisk(1);
+            byte[] left = group.proofs(1).read("pointer").orElseThrow().array();
+            group.proofs(1).forget();
+            group.startAll();
+            leaveTheLastSwapOnlyOnOneAndTwo(group);
+            group.rollBack(1);
+            group.proofs(1).begin("pointer", left);
+
+            assertWaitsForTwo(group);
+        }
+    }
+
+    @Test
+    void membersOfAnEraThatTheStoreHasLeftDoNotComeBack() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(0, 1, 2);
+            PointerService.Approval movedOn = new PointerService.Approval() {
+                @Override
+                public Inquest.Findings approve(Changes map, boolean forced, @Nullable Point shown) {
+                    return Inquest.Findings.NONE;
+                }
+
+                @Override
+                public boolean isOfLatestEra(Changes map) {
+                    return false;
+                }
+            };
+            group.start(0, movedOn);
+            group.start(1, movedOn);
+
+            assertThatThrownBy(group.store.barrier()::join).hasMessageContaining("unavailable");
+        }
+    }
+
+    @Test
+    void voterThatKnowsOfALaterRunConfirmsNoEarlierOne() {
+        Word self = new Word("a", 7, 1, THREE, Map.of("a", 1L));
+
+        assertThat(self.isConfirmedBy(List.of())).isFalse();
+        assertThat(self.isConfirmedBy(List.of(new Word("b", 7, 0, THREE, Map.of()))))
+                .isTrue();
+        assertThat(self.isConfirmedBy(List.of(new Word("b", 8, 0, THREE, Map.of()))))
+                .isFalse();
+        assertThat(self.isConfirmedBy(List.of(new Word("b", 7, 0, THREE, Map.of("a", 2L)))))
+                .isFalse();
+    }
+
+    @Test
+    void wordOfASucceededRunCountsForNothing() {
+        Word self = new Word("a", 7, 0, FIVE, Map.of());
+        Word succeeded = new Word("b", 7, 0, FIVE, Map.of());
+        Word knowing = new Word("c", 7, 0, FIVE, Map.of("b", 1L));
+
+        assertThat(self.isConfirmedBy(List.of(succeeded, knowing))).isFalse();
+        assertThat(self.isConfirmedBy(List.of(succeeded, knowing, new Word("d", 7, 0, FIVE, Map.of()))))
+                .isTrue();
+    }
+
+    @Test
+    void majorityIsNeededOfEveryListOfVotersThatIsNamed() {
+        Word self = new Word("a", 7, 0, THREE, Map.of());
+        Word later = new Word("b", 7, 0, new Voters(List.of("a", "b", "c", "d"), THREE.now()), Map.of());
+
+        assertThat(self.isConfirmedBy(List.of(later))).isFalse();
+    }
+
+    private static void leaveTheLastSwapOnlyOnOneAndTwo(PointerGroup group) {
+        group.crash(0);
+        group.put("key", "new");
+        group.crash(1, 2);
+    }
+
+    private static void assertWaitsForTwo(PointerGroup group) {
+        group.start(0, 1);
+        await("p1 waits", () -> group.service(1).status().get("absent").equals(List.of("p2")));
+        assertThatThrownBy(group.store.barrier()::join).hasMessageContaining("unavailable");
+
+        group.startAll();
+        assertThat(group.read()).isEqualTo(Map.of("key", "new"));
+    }
+}

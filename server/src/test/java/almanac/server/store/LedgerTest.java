@@ -1,0 +1,65 @@
+package almanac.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.server.disk.ProofFolder;
+import almanac.server.disk.Seal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LedgerTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void runGoesOnExactlyIfTheDiskHasEveryConfirmedObject() throws IOException {
+        Random random = new Random(1);
+        for (int story = 0; story < 20; story++) {
+            Ledger ledger = restartWith(List.of());
+            ledger.setWhole(true);
+            Map<Seal, Integer> slots = new HashMap<>();
+            List<Seal> confirmed = new ArrayList<>();
+            for (int step = 0; step < 1 + 1500 * story; step++) {
+                if (confirmed.size() > 1 && random.nextInt(3) == 0) {
+                    ledger.remove(slots.remove(confirmed.remove(random.nextInt(confirmed.size()))));
+                } else {
+                    confirmed.add(new Seal("pack/" + step, 1, 0, random.nextInt(2)));
+                    slots.put(confirmed.getLast(), ledger.add(confirmed.getLast()));
+                }
+            }
+            confirmed.add(new Seal("saved/but-unconfirmed", 1, 0, 0));
+
+            Ledger next = restartWith(confirmed);
+            assertThat(next.run()).isEqualTo(ledger.run());
+            assertThat(next.isWhole()).isTrue();
+
+            confirmed.remove(random.nextInt(confirmed.size()));
+            Ledger rolledBack = restartWith(confirmed);
+            assertThat(rolledBack.run()).isNotEqualTo(ledger.run());
+            assertThat(rolledBack.isWhole()).isFalse();
+            assertThat(restartWith(confirmed).isWhole()).isFalse();
+        }
+    }
+
+    @Test
+    void rebootLeavesNoProof() throws IOException {
+        restartWith(List.of()).setWhole(true);
+        ProofFolder.of("store-1", folder).forget();
+
+        assertThat(restartWith(List.of()).isWhole()).isFalse();
+    }
+
+    private Ledger restartWith(List<Seal> disk) throws IOException {
+        Ledger ledger = new Ledger(ProofFolder.of("store-1", folder));
+        disk.forEach(ledger::add);
+        ledger.takeOver();
+        return ledger;
+    }
+}
