@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Identity;
@@ -18,14 +19,17 @@ import java.util.stream.Stream;
 /**
  * Clients that race to raise one counter by read and swap, and check that its history is linearizable: no value is won
  * twice, and no read returns less than was acknowledged or read before it began. Nothing else may write to the group,
- * so the revision must also equal the counter plus the cold starts, each of which takes one.
+ * so the revision must also equal the counter plus the cold starts and joins, each of which takes one.
  */
 final class Counter implements AutoCloseable {
     private final PointerGroup group;
     private final AtomicLong highestSeen = new AtomicLong();
     private final AtomicLong acknowledged = new AtomicLong();
     private final Set<Long> won = ConcurrentHashMap.newKeySet();
-    private final Queue<Throwable> violations = new ConcurrentLinkedQueue<>();
+    /** The revision of each join that a client has seen, by its key and number. */
+ private final Map<String, Long> joins = new ConcurrentHashMap<>();
+
+ private final Queue<Throwable> violations = new ConcurrentLinkedQueue<>();
     private final List<Thread> clients;
     private volatile boolean closed;
 
@@ -86,13 +90,26 @@ final class Counter implements AutoCloseable {
         }
     }
 
-    private static long incrementsUpTo(long revision, PointerGroup.Mirror mirror) {
+    private long incrementsUpTo(long revision, PointerGroup.Mirror mirror) {
         PointerGroup.await("the mirror catches up", () -> mirror.catchUp(revision));
         Change record = mirror.entries.get(Identity.FAMILY.key(""));
         return revision
                 - Identity.FAMILY.decoder().apply(record.value()).eras().stream()
                         .filter(era -> era.after() < revision)
-                        .count();
+                        .count()
+                - mirror.entries.values().stream()
+                        .filter(change -> change.key().startsWith(Runs.FAMILY.prefix()))
+                        .mapToLong(run -> joinsUpTo(revision, run))
+                        .sum();
+    }
+
+    private long joinsUpTo(long revision, Change latest) {
+        long number = Runs.FAMILY.decoder().apply(latest.value());
+        joins.put(latest.key() + " " + number, latest.generation());
+        while (joins.getOrDefault(latest.key() + " " + number, 0L) > revision) {
+            number--;
+        }
+        return number;
     }
 
     @Override

@@ -86,6 +86,14 @@ final class MemberProcesses implements AutoCloseable {
         killed.forEach(process -> process.onExit().join());
     }
 
+    /** Kills them, and leaves them no proof. */
+    void reboot(int... members) throws IOException {
+        kill(members);
+        for (int member : members) {
+            group.proofs(member).forget();
+        }
+    }
+
     void freeze(int member) throws IOException {
         run("kill -STOP " + process(member).pid());
     }

@@ -18,7 +18,9 @@ class PointerFaultTest {
         KILL_LEADER,
         FREEZE_LEADER,
         FILL_LEADERS_DISK,
-        KILL_ALL,
+        CRASH_BESIDE_A_LOST_MEMBER,
+ CRASH_ALL,
+ KILL_ALL,
         KILL_MAJORITY_TWICE
     }
 
@@ -74,18 +76,33 @@ class PointerFaultTest {
                 counter.awaitIncrements(20);
                 processes.limitFileBytes(leader, "unlimited");
             }
-            case KILL_ALL -> {
+            case CRASH_BESIDE_A_LOST_MEMBER -> {
+                int lost = (leader + 1) % members;
+                processes.kill(lost);
+                for (int member : List.of(leader, (leader + 2) % members)) {
+                    counter.awaitIncrements(20);
+                    processes.kill(member);
+                    processes.start(member);
+                }
+                counter.awaitIncrements(20);
+                spoilDisk(group, lost);
+            }
+            case CRASH_ALL -> {
                 processes.kill(IntStream.range(0, members).toArray());
+                spoilDisk(group, leader);
+            }
+            case KILL_ALL -> {
+                processes.reboot(IntStream.range(0, members).toArray());
                 spoilDisk(group, leader);
             }
             case KILL_MAJORITY_TWICE -> {
                 int[] majority = someMajority();
-                processes.kill(majority);
+                processes.reboot(majority);
                 spoilDisk(group, majority[0]);
                 long era = highestEra(processes);
                 processes.startAll();
                 PointerGroup.await("a cold start is under way", () -> highestEra(processes) > era);
-                processes.kill(someMajority());
+                processes.reboot(someMajority());
             }
         }
     }
