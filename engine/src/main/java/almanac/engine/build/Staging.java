@@ -76,7 +76,7 @@ public final class Staging {
         this.node = node;
         this.table = table;
         this.guard = guard;
-        this.spread = new Spread(node.members()::isLive);
+        this.spread = new Spread(this::isAwaited);
     }
 
     /** Adds a row file of an upload that is still arriving, once it is clear that the table will be made of row files. */
@@ -182,7 +182,7 @@ public final class Staging {
         while (!isEnough.getAsBoolean() && node.nowMillis() < indexDeadline) {
             CompletableFuture<?>[] awaited = indexing.entrySet().stream()
                     .filter(asked ->
-                            !asked.getValue().isDone() && node.members().isLive(asked.getKey()))
+                            !asked.getValue().isDone() && isAwaited(asked.getKey()))
                     .map(Map.Entry::getValue)
                     .toArray(CompletableFuture[]::new);
             if (awaited.length == 0) {
@@ -190,6 +190,12 @@ public final class Staging {
             }
             node.scheduler().awaitDone(CompletableFuture.anyOf(awaited), 100);
         }
+    }
+
+    private boolean isAwaited(String holder) {
+        return node.members().isSlow(holder)
+                ? node.members().isPromptAmong(holder, node.holders().ofFile(table))
+                : node.members().isLive(holder);
     }
 
     private void dispatch() {

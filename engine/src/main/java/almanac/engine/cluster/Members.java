@@ -1,5 +1,7 @@
 package almanac.engine.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -63,14 +65,16 @@ public final class Members {
         int percentage();
     }
 
-    /** Answered with {@link Self#percentage}. */
     @JsonTypeName("ping")
-    public record Ping() implements Call<Integer> {
+    public record Ping() implements Call<Health> {
         @Override
-        public Class<Integer> replyType() {
-            return Integer.class;
+        public Class<Health> replyType() {
+            return Health.class;
         }
     }
+
+    /** A node's {@link Self#percentage}, and what its {@link Pace} says. */
+    public record Health(int percentage, long delayMillis, boolean slow) {}
 
     /** Spares the others the wait for their next ping. */
     @JsonTypeName("leaving")
@@ -88,6 +92,8 @@ public final class Members {
     private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
 
     private final Detours detours;
+ private final Pace pace;
+ private final Set<String> slow = ConcurrentHashMap.newKeySet();
     /** Since when each builder has been cut off while another was not. */
     private final Map<String, Long> cutOffSinceMillis = new HashMap<>();
 
@@ -105,6 +111,7 @@ public final class Members {
         this.scheduler = scheduler;
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
+ this.pace = new Pace(scheduler);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -112,7 +119,7 @@ public final class Members {
     /** Starts watching the others. Draining nodes get work only when no other is alive. */
     public void start(Self self, Predicate<String> isDraining) {
         this.isDraining = isDraining;
-        calls.answer(Ping.class, _ -> self.percentage());
+        calls.answer(Ping.class, _ -> new Health(self.percentage(), pace.delayMillis(), pace.isSlow()));
         calls.answer(Leaving.class, leaving -> {
             percentages.put(leaving.node(), LEAVING);
             return true;
@@ -124,6 +131,7 @@ public final class Members {
             }
             isWatching = true;
             watch();
+            pace.watch(this::alike);
         });
     }
 
@@ -169,6 +177,19 @@ public final class Members {
         return !down.contains(node);
     }
 
+    /**
+     * Whether it has been far slower than its like for some seconds. It should get only the work that no other can take, and
+     * nothing should wait for it. Known of this node, and of those that commit, build or serve. When all are slow, none is.
+     */
+    public boolean isSlow(String node) {
+        return node.equals(calls.self()) ? pace.isSlow() : slow.contains(node);
+    }
+
+    /** Whether to wait for one of some nodes that do the same work: it is live, and not slow unless all live ones are. */
+    public boolean isPromptAmong(String node, List<String> alike) {
+        return isLive(node) && (!isSlow(node) || alike.stream().filter(this::isLive).allMatch(this::isSlow));
+    }
+
     /** Whether it is live, or at least answers by way of another node. {@link #call} takes that way. */
     public boolean isReachable(String node) {
         return isLive(node) || detours.wayTo(node) != null;
@@ -199,6 +220,9 @@ public final class Members {
         if (role == Role.COMMIT && isAnyCommitterFitForAll()) {
             nodes.sort(fitFirst(workHash));
         }
+        if (role != Role.SERVE) {
+            nodes.sort(Comparator.comparing(this::isSlow));
+        }
         if (role == Role.COMMIT) {
             nodes.sort(Comparator.comparing(node -> percentage(node) == CUT_OFF));
         }
@@ -216,7 +240,7 @@ public final class Members {
     }
 
     public boolean isFitFor(String node, long workHash) {
-        return percentage(node) > Math.floorMod(workHash, ALL);
+        return percentage(node) > Math.floorMod(workHash, ALL) && !isSlow(node);
     }
 
     public boolean isAnotherCommitterFitForAll(String self) {
@@ -231,8 +255,9 @@ public final class Members {
         scheduler.awaitDone(CompletableFuture.allOf(told), PING_TIMEOUT_MILLIS);
     }
 
+    /** The slow ones come last of those. */
     public List<String> liveFirst(List<String> nodes) {
-        return first(this::isLive, nodes);
+        return first(this::isLive, slow.isEmpty() ? nodes : first(node -> !isSlow(node), nodes));
     }
 
     private static List<String> first(Predicate<String> goesFirst, List<String> nodes) {
@@ -328,6 +353,8 @@ public final class Members {
         giveUpCallsTo(roundabout(node));
         whenDown.remove(roundabout(node));
         percentages.remove(node);
+ slow.remove(node);
+ pace.forget(node);
         detours.forget(node);
         cutOffSinceMillis.remove(node);
         cutOffBuilders.remove(node);
@@ -357,11 +384,12 @@ public final class Members {
                 ? COMMITTER_TIMEOUT_MILLIS
                 : PING_TIMEOUT_MILLIS;
         boolean wasLeaving = isLeaving(node);
-        Optional<Integer> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
+        long sentMillis = scheduler.monotonicMillis();
+        Optional<Health> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty()));
         // The news that a node is stopping may overtake its last answer.
-        int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said)
+        int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said.percentage())
                 .orElse(0);
         // In an election all lose the pointer service, and by a second ping the others have said so too.
         boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
@@ -383,6 +411,31 @@ public final class Members {
             giveUpCallsTo(roundabout(node));
         }
         noteWhetherCutOff(node);
+        notePace(node, reply.orElse(null), scheduler.monotonicMillis() - sentMillis);
+    }
+
+    private void notePace(String node, @Nullable Health health, long roundTripMillis) {
+        if (health == null || health.percentage() == 0 || node.equals(calls.self())) {
+            pace.forget(node);
+        } else {
+            pace.heard(node, health.delayMillis(), roundTripMillis);
+        }
+        if (health != null && health.slow()) {
+            slow.add(node);
+        } else if (health != null) {
+            slow.remove(node);
+        }
+    }
+
+    /** The other watched nodes that could take this one's work, or all of them if there are none. */
+    private Collection<String> alike() {
+        List<String> alike = Stream.of(Role.COMMIT, Role.BUILD, Role.SERVE)
+                .map(this::with)
+                .filter(nodes -> nodes.contains(calls.self()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        return alike.size() > 1 ? alike : watched;
     }
 
     private List<String> liveBesides(String node) {

@@ -45,7 +45,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node says of itself, and what any node gathers from them all. */
 final class NodeStatus {
-    private static final long ASK_MILLIS = 1000;
+    static final String SLOW = "slow";
+
+ private static final long ASK_MILLIS = 1000;
     private static final long EXPOSURE_MILLIS = 10_000;
     private static final int LAGGING_SHOWN = 20;
     private static final int TROUBLES_SHOWN = 20;
@@ -153,7 +155,8 @@ final class NodeStatus {
     /** Tasks only. */
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
-        details.put("config", config());
+        details.put(SLOW, engine.node().members().isSlow(self.id()));
+ details.put("config", config());
         if (certificates != null) {
             details.put("tls", certificates.status(Instant.now()));
         }

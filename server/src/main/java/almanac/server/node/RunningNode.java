@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import java.util.Optional;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -60,7 +61,8 @@ import java.util.function.IntSupplier;
  */
 public final class RunningNode implements AutoCloseable {
     private static final long BUDGET_CHECK_MILLIS = 250;
-    private static final long DAY_SECONDS = 24 * 60 * 60;
+    private static final long SLOWNESS_CHECK_MILLIS = 250;
+ private static final long DAY_SECONDS = 24 * 60 * 60;
     /** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
     private static final long HEAP_PER_COPY_THREAD = 128 << 20;
 
@@ -209,6 +211,11 @@ public final class RunningNode implements AutoCloseable {
             engine.tokens().useAdminTokens(secrets.adminTokens());
         });
         engine.start();
+        Tasks.repeat(scheduler, "tell of slowness", SLOWNESS_CHECK_MILLIS, () -> {
+            boolean slow = shared.members().isSlow(self.id());
+            Optional.ofNullable(pointerService).ifPresent(service -> service.setSlow(slow));
+            Optional.ofNullable(storeService).ifPresent(service -> service.setSlow(slow));
+        });
         Copies copies = engine.copies();
         IntSupplier copyCount = copies == null ? () -> 0 : () -> copies.count() - copies.dormantCount();
         Crowding.watch(shared, copyCount, heap.heapBytes());

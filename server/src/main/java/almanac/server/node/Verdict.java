@@ -63,6 +63,9 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         if (!report.ready()) {
             return Optional.of(node.id() + " is not ready.");
         }
+        if (Boolean.TRUE.equals(report.details().get(NodeStatus.SLOW))) {
+            return Optional.of(node.id() + " is slow.");
+        }
         if (Boolean.FALSE.equals(StandIns.detail(report, "store", "has_room"))) {
             return Optional.of(node.id() + " has no room for uploads.");
         }

@@ -183,12 +183,14 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     }
 
     /** Who should lead in place of this member. */
-    Optional<String> successor(List<String> wanted) {
+    Optional<Report> successor(List<String> wanted) {
         return others.stream()
-                .filter(Report::ready)
-                .map(Report::id)
-                .filter(id -> wanted.contains(id) && self.voters().contains(id))
-                .findFirst();
+                .filter(other -> other.ready() && wanted.contains(other.id()) && self.voters().contains(other.id()))
+                .min(Comparator.comparing(Report::slow));
+    }
+
+    boolean hasPromptSuccessor(List<String> wanted) {
+        return successor(wanted).filter(other -> !other.slow()).isPresent();
     }
 
     List<String> runningUnready() {

@@ -74,6 +74,7 @@ final class Member implements AutoCloseable {
     private volatile State state;
     private volatile Census census;
     private volatile boolean caughtUp;
+ private volatile boolean slow;
     private volatile String note = "starting";
     private volatile boolean closed;
     /** What the disk holds, read once for each wait. */
@@ -148,8 +149,13 @@ final class Member implements AutoCloseable {
     void handOver() {
         RaftRun run = run();
         if (run != null && run.leads()) {
-            census.successor(run.wantedVoters()).ifPresent(run::handOverTo);
+            census.successor(run.wantedVoters()).map(Report::id).ifPresent(run::handOverTo);
         }
+    }
+
+    /** Any thread. */
+    void setSlow(boolean isSlow) {
+        slow = isSlow;
     }
 
     @Nullable
@@ -202,6 +208,7 @@ final class Member implements AutoCloseable {
                 run == null ? 0 : run.term(),
                 run != null && run.leads(),
                 run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
+                run != null && slow,
                 now.forced(),
                 now.invited(),
                 turn,
@@ -508,7 +515,7 @@ final class Member implements AutoCloseable {
         run.watch().reconnectToSilent(census.runningUnready());
         run.watch().stepDownIfAVoterGetsNothing();
         checkCaughtUp(run);
-        if (!run.wantedVoters().contains(node.id())) {
+        if (!run.wantedVoters().contains(node.id()) || (slow && census.hasPromptSuccessor(run.wantedVoters()))) {
             handOver();
         }
         if (run.leads()) {

@@ -167,6 +167,11 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
         member.handOver();
     }
 
+    /** A slow member that leads hands over to one that isn't. */
+    public void setSlow(boolean slow) {
+        member.setSlow(slow);
+    }
+
     public NodeIdentity.Member guard() {
         return guard;
     }

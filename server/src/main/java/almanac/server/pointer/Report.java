@@ -11,6 +11,7 @@ import java.util.List;
  * @param voters those of its group, or of the group that such a cold start would found
  * @param ticket random, and new for each process and each run; an invitation to a new group names one
  * @param position what it has applied if it runs, and the end of its log if it waits
+ * @param slow whether it should lead only if no other can
  * @param forced whether the operator has told it not to wait for absent members
  * @param invited if it founded its group, the tickets of those who may enter with no barrier
  * @param turn its place in the queue of founders: 0, unless it has tried to found a group and not been ready since
@@ -25,8 +26,7 @@ record Report(
         Position position,
         long term,
         boolean leads,
-        boolean ready,
-        boolean forced,
+        boolean ready, boolean slow, boolean forced,
         List<Long> invited,
         long turn,
         long epoch) {
@@ -52,9 +52,7 @@ record Report(
                 in.number(),
                 Position.read(in),
                 in.number(),
-                in.flag(),
-                in.flag(),
-                in.flag(),
+                in.flag(), in.flag(), in.flag(), in.flag(),
                 in.list(Decoder::number),
                 in.number(),
                 in.number());
@@ -64,7 +62,7 @@ record Report(
         Encoder out = new Encoder().number(FORMAT_VERSION).text(id);
         out.list(listed, (member, _) -> out.text(member));
         out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
-        position.write(out).number(term).flag(leads).flag(ready).flag(forced);
+        position.write(out).number(term).flag(leads).flag(ready).flag(slow).flag(forced);
         return out.list(invited, (invitee, _) -> out.number(invitee))
                 .number(turn)
                 .number(epoch)

@@ -50,6 +50,7 @@ final class LaneServer implements AutoCloseable {
             BooleanSupplier recovered,
             BooleanSupplier inDoubt,
             BooleanSupplier vouches,
+ BooleanSupplier slow,
             Missed missed,
             LongSupplier fence,
             Supplier<Wire.RepairLag> lag) {}
@@ -119,7 +120,7 @@ final class LaneServer implements AutoCloseable {
                 offload(readers, request, () -> send(request, name));
             }
         } else if (path.equals(Wire.STATE)) {
-            reply(request, 200, Wire.FLAG.encode(node.objects.space().hasRoomForUploads()));
+            reply(request, 200, Wire.NODE_STATE.encode(new Wire.State(node.objects.space().hasRoomForUploads(), node.slow.getAsBoolean())));
         } else if (contentLength(request) > Wire.MAX_REQUEST_BYTES) {
             throw ErrorCode.TOO_LARGE.because("split the request");
         } else if (path.equals(Wire.READ)) {

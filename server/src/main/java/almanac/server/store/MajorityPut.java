@@ -70,7 +70,7 @@ final class MajorityPut {
     CompletableFuture<Void> start() {
         startNanos = System.nanoTime();
         Replica first =
-                holders.stream().filter(holder -> !isBehind(holder)).findFirst().orElse(null);
+                holders.stream().filter(holder -> holder.isResponsive() && !isBehind(holder)).findFirst().orElse(null);
         // A pull is a plain bulk put, which a full node refuses.
         if (lane == Lane.PROMPT
                 || relief != null

@@ -138,7 +138,7 @@ final class RangeReads {
     }
 
     private boolean isResponsive(Replica replica) {
-        return outbox(replica).lateInFlight == 0 && !replica.isSuspect();
+        return outbox(replica).lateInFlight == 0 && replica.isResponsive();
     }
 
     private void flush() {

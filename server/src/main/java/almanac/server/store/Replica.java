@@ -28,6 +28,7 @@ final class Replica {
     private volatile long askedAtNanos;
     private volatile long stalledUntilNanos = System.nanoTime();
     private volatile boolean refusing;
+ private volatile boolean slow;
     private volatile boolean roomForUploads = true;
 
     Replica(NodeConfig node) {
@@ -52,13 +53,14 @@ final class Replica {
             answering = false;
         }
         line.post(node, Wire.STATE, Buffer.buffer(), millis -> millis > PROBE_TIMEOUT_MILLIS)
-                .thenApply(Wire.FLAG::decode)
-                .whenComplete((room, failure) -> {
+                .thenApply(Wire.NODE_STATE::decode)
+                .whenComplete((state, failure) -> {
                     probing = false;
                     refusing = failure != null;
                     if (failure == null) {
                         answering = true;
-                        roomForUploads = room;
+                        roomForUploads = state.hasRoomForUploads();
+ slow = state.isSlow();
                     }
                 });
     }
@@ -86,8 +88,9 @@ final class Replica {
         return silentMillis() > SUSPECT_AFTER_MILLIS || refusing;
     }
 
+    /** Neither suspect nor slow. */
     boolean isResponsive() {
-        return !isSuspect();
+        return !isSuspect() && !slow;
     }
 
     void noteStalledStream() {

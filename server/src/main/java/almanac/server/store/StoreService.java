@@ -68,6 +68,7 @@ public final class StoreService implements AutoCloseable {
     private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
     private final CountDownLatch closing = new CountDownLatch(1);
     private volatile boolean recovered;
+ private volatile boolean slow;
     private volatile @Nullable String recoveryError;
 
     private StoreService(
@@ -99,6 +100,7 @@ public final class StoreService implements AutoCloseable {
                 () -> recovered,
                 inDoubt,
                 this::vouches,
+ () -> slow,
                 new Missed(peers::followers),
                 peers::fence,
                 peers::repairLag);
@@ -191,6 +193,11 @@ public final class StoreService implements AutoCloseable {
         } else if (hasCaughtUp() && peers.followers().noneMatch(PeerFollower::isNeeded)) {
             ledger.setWhole(true);
         }
+    }
+
+    /** While it is slow, clients turn to it last. */
+    public void setSlow(boolean isSlow) {
+        slow = isSlow;
     }
 
     /** Takes in the members, which must be no older than this process. Until the first call it must be in doubt. */

@@ -134,7 +134,15 @@ final class Wire {
     static final Codec<RepairLag> REPAIR_LAG = new Codec<>(
             (out, lag) -> out.appendLong(lag.fence).appendLong(lag.millis),
             in -> new RepairLag(in.getLong(), in.getLong()));
-    static final Codec<Boolean> FLAG = new Codec<>(Wire::flag, in -> in.get() != 0);
+    /** What a probe learns. */
+    record State(boolean hasRoomForUploads, boolean isSlow) {}
+
+    static final Codec<State> NODE_STATE = new Codec<>(
+            (out, state) -> {
+                flag(out, state.hasRoomForUploads());
+                flag(out, state.isSlow());
+            },
+            in -> new State(in.get() != 0, in.get() != 0));
     static final Codec<List<String>> NAMES = new Codec<String>(Wire::text, Wire::name).list();
     static final Codec<List<Range>> RANGES = new Codec<Range>(
                     (out, range) ->

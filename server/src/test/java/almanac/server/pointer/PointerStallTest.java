@@ -41,6 +41,25 @@ class PointerStallTest {
     @TempDir
     Path folder;
 
+    @Test
+    void slowLeaderHandsOverUnlessAllAreSlow() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+            int leader = group.leader();
+            int prompt = (leader + 2) % 3;
+            group.service((leader + 1) % 3).setSlow(true);
+            group.service(leader).setSlow(true);
+            group.awaitRole(prompt, "leader");
+
+            Object term = group.service(prompt).status().get("term");
+            group.service(prompt).setSlow(true);
+            for (int put = 0; put < 300; put++) {
+                group.put("key", "value");
+            }
+            assertThat(group.service(prompt).status()).containsEntry("term", term);
+        }
+    }
+
+
     @AfterEach
     void removeFaults() {
         CodeInjectionForTesting.remove(LOG_WRITER_STARTS);

@@ -1,0 +1,127 @@
+package almanac.engine.cluster;
+
+import almanac.engine.port.Scheduler;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is slow. Its <em>delay</em> is how late its tasks wake, plus the queue on its best link. It is
+ * slow when that is long, and far longer than its peers' own. The node says so itself, so that all agree on who has which work.
+ */
+final class Pace {
+    private static final Logger LOG = LoggerFactory.getLogger(Pace.class);
+
+    /** About three seconds' worth. Their median passes over single pauses. */
+    private static final int SAMPLES = 15;
+
+    private static final long SLOW_MILLIS = 20;
+    private static final int TIMES_THE_PEERS = 4;
+    /** Long enough to hear from the peers, if they have turned slow at the same time. */
+    private static final long PATIENCE_MILLIS = 2500;
+
+    /** It must be well for this long, and for twice as long each time that it is soon slow again. */
+    private static final long FIRST_PROBATION_MILLIS = 5000;
+
+    private static final long LONGEST_PROBATION_MILLIS = 320_000;
+    private static final long SOON_MILLIS = 60_000;
+
+    private record Peer(long delayMillis, long roundTripMillis, long bestRoundTripMillis) {}
+
+    private final Scheduler scheduler;
+    private final long[] samples = new long[SAMPLES];
+    private final Map<String, Peer> peers = new HashMap<>();
+    private long delayMillis;
+    private long probationMillis = FIRST_PROBATION_MILLIS;
+    /** When the samples last agreed with {@link #slow}. */
+    private long agreedAtMillis;
+
+    private long recoveredAtMillis = Long.MIN_VALUE / 2;
+    private volatile boolean slow;
+
+    Pace(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Never returns. {@code alike} gives the nodes with which to compare. */
+    void watch(Supplier<Collection<String>> alike) {
+        agreedAtMillis = scheduler.monotonicMillis();
+        for (long count = 0; ; count++) {
+            // Uneven, so as not to fall into step with whatever holds the node up.
+            long pauseMillis = 100 + count * 61 % 200;
+            long dueMillis = scheduler.monotonicMillis() + pauseMillis;
+            scheduler.sleep(pauseMillis);
+            samples[(int) (count % SAMPLES)] = scheduler.monotonicMillis() - dueMillis + queueMillis();
+            delayMillis = median(samples.clone());
+            judge(alike.get().stream()
+                    .filter(peers::containsKey)
+                    .map(peers::get)
+                    .mapToLong(Peer::delayMillis)
+                    .toArray());
+        }
+    }
+
+    /** Any thread. */
+    boolean isSlow() {
+        return slow;
+    }
+
+    long delayMillis() {
+        return delayMillis;
+    }
+
+    void heard(String peer, long itsDelayMillis, long roundTripMillis) {
+        Peer before = peers.get(peer);
+        long best = before == null ? roundTripMillis : Math.min(roundTripMillis, before.bestRoundTripMillis);
+        peers.put(peer, new Peer(itsDelayMillis, roundTripMillis, best));
+    }
+
+    void forget(String peer) {
+        peers.remove(peer);
+    }
+
+    /** With a single peer, there is no telling whose link it is. */
+    private long queueMillis() {
+        return peers.size() < 2
+                ? 0
+                : peers.values().stream()
+                        .mapToLong(peer -> peer.roundTripMillis - peer.bestRoundTripMillis)
+                        .min()
+                        .orElseThrow();
+    }
+
+    private void judge(long[] othersMillis) {
+        long now = scheduler.monotonicMillis();
+        long limitMillis = othersMillis.length == 0
+                ? Long.MAX_VALUE
+                : Math.max(SLOW_MILLIS, TIMES_THE_PEERS * median(othersMillis));
+        if (slow ? delayMillis > limitMillis / 2 : delayMillis <= limitMillis) {
+            agreedAtMillis = now;
+        } else if (now - agreedAtMillis > (slow ? probationMillis : PATIENCE_MILLIS)) {
+            agreedAtMillis = now;
+            change(now);
+        }
+    }
+
+    private void change(long now) {
+        if (slow) {
+            recoveredAtMillis = now;
+            LOG.info("This node is no longer slow, and takes its work back");
+        } else {
+            probationMillis = now - recoveredAtMillis < SOON_MILLIS
+                    ? Math.min(2 * probationMillis, LONGEST_PROBATION_MILLIS)
+                    : FIRST_PROBATION_MILLIS;
+            LOG.info("This node is slow, and leaves its work to others: it is usually {} ms late", delayMillis);
+        }
+        slow = !slow;
+    }
+
+    private static long median(long[] values) {
+        Arrays.sort(values);
+        return values[(values.length - 1) / 2];
+    }
+}
