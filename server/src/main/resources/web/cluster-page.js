@@ -69,7 +69,8 @@ function nodeLine(node) {
     store && `${count(store.repair_backlog ?? 0, "object")} to repair`,
     trouble && `failing: ${trouble.work} ${trouble.subject} (${trouble.error})`,
   ];
-  const running = ready ? badge("ready", "good") : badge("catching up", "warn");
+  const well = node.slow ? badge("slow", "warn") : badge("ready", "good");
+  const running = ready ? well : badge("catching up", "warn");
   return tableRow(
     id,
     element("strong", {}, id),

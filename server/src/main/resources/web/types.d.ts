@@ -156,6 +156,7 @@ interface NodeStatus {
   up: boolean;
   ready: boolean;
   safe_to_stop: boolean;
+  slow?: boolean;
   free_bytes?: number;
   serve?: {
     copies: number;

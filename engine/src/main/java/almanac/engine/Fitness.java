@@ -44,7 +44,9 @@ final class Fitness implements Members.Self {
                 || (savesFiles() && !node.store().seemsWritable())) {
             return Math.min(mostPercentage, Members.CUT_OFF);
         }
-        if (fitSinceMillis == null || !hasLoaded.getAsBoolean() || node.members().isSlow(node.id())) {
+        if (fitSinceMillis == null
+                || !hasLoaded.getAsBoolean()
+                || node.members().isSlow(node.id())) {
             fitSinceMillis = node.nowMillis();
         }
         // The share grows with the square of the time, since the first seconds are by far the slowest.

@@ -181,8 +181,7 @@ public final class Staging {
     private void awaitIndexes(BooleanSupplier isEnough) {
         while (!isEnough.getAsBoolean() && node.nowMillis() < indexDeadline) {
             CompletableFuture<?>[] awaited = indexing.entrySet().stream()
-                    .filter(asked ->
-                            !asked.getValue().isDone() && isAwaited(asked.getKey()))
+                    .filter(asked -> !asked.getValue().isDone() && isAwaited(asked.getKey()))
                     .map(Map.Entry::getValue)
                     .toArray(CompletableFuture[]::new);
             if (awaited.length == 0) {

@@ -44,7 +44,8 @@ final class Detours {
             String way = ways.getOrDefault(node, others.get(failures.getOrDefault(node, 0) % others.size()));
             scheduler.start("detour", () -> {
                 int percentage = scheduler.await(calls.sendThrough(way, node, new Members.Ping(), PING_TIMEOUT_MILLIS)
-                        .thenApply(Members.Health::percentage).exceptionally(_ -> 0));
+                        .thenApply(Members.Health::percentage)
+                        .exceptionally(_ -> 0));
                 if (percentage == Members.ALL) {
                     ways.put(node, way);
                 } else {

@@ -1,7 +1,5 @@
 package almanac.engine.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +11,7 @@ import almanac.engine.task.Signal;
 import almanac.format.cells.KeyHash;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is in the cluster and who seems to be alive. This steers work and nothing else: nodes may disagree without harm.
@@ -92,8 +92,8 @@ public final class Members {
     private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
 
     private final Detours detours;
- private final Pace pace;
- private final Set<String> slow = ConcurrentHashMap.newKeySet();
+    private final Pace pace;
+    private final Set<String> slow = ConcurrentHashMap.newKeySet();
     /** Since when each builder has been cut off while another was not. */
     private final Map<String, Long> cutOffSinceMillis = new HashMap<>();
 
@@ -111,7 +111,7 @@ public final class Members {
         this.scheduler = scheduler;
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
- this.pace = new Pace(scheduler);
+        this.pace = new Pace(scheduler);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -187,7 +187,8 @@ public final class Members {
 
     /** Whether to wait for one of some nodes that do the same work: it is live, and not slow unless all live ones are. */
     public boolean isPromptAmong(String node, List<String> alike) {
-        return isLive(node) && (!isSlow(node) || alike.stream().filter(this::isLive).allMatch(this::isSlow));
+        return isLive(node)
+                && (!isSlow(node) || alike.stream().filter(this::isLive).allMatch(this::isSlow));
     }
 
     /** Whether it is live, or at least answers by way of another node. {@link #call} takes that way. */
@@ -353,8 +354,8 @@ public final class Members {
         giveUpCallsTo(roundabout(node));
         whenDown.remove(roundabout(node));
         percentages.remove(node);
- slow.remove(node);
- pace.forget(node);
+        slow.remove(node);
+        pace.forget(node);
         detours.forget(node);
         cutOffSinceMillis.remove(node);
         cutOffBuilders.remove(node);

@@ -22,11 +22,16 @@ class SlowNodesTest {
             List<String> usual = firsts(scene, Role.COMMIT);
 
             stutter(scene, List.of(committer), 10_000, () -> true);
-            stutter(scene, List.of(committer), 60_000, () -> !firsts(scene, Role.COMMIT)
-                    .contains(committer.id));
+            stutter(
+                    scene,
+                    List.of(committer),
+                    60_000,
+                    () -> !firsts(scene, Role.COMMIT).contains(committer.id));
 
-            scene.cluster.within(25_000, "the tables are back", () -> firsts(scene, Role.COMMIT)
-                    .equals(usual));
+            scene.cluster.within(
+                    25_000,
+                    "the tables are back",
+                    () -> firsts(scene, Role.COMMIT).equals(usual));
         });
     }
 
@@ -35,8 +40,12 @@ class SlowNodesTest {
         Scene.small(scene -> {
             scene.outside.sleep(SETTLED_MILLIS);
 
-            stutter(scene, scene.cluster.machines, 60_000, () -> scene.cluster.machines.stream()
-                    .noneMatch(machine -> members(scene).isSlow(machine.id)));
+            stutter(
+                    scene,
+                    scene.cluster.machines,
+                    60_000,
+                    () -> scene.cluster.machines.stream()
+                            .noneMatch(machine -> members(scene).isSlow(machine.id)));
         });
     }
 
@@ -89,9 +98,9 @@ class SlowNodesTest {
             Machine slow = scene.cluster.machine(
                     scene.front.engine.node().holders().all(Scene.TABLE).getFirst());
             stutter(scene, List.of(slow), 10_000, () -> true);
-            scene.network.holdRequests(
-                    Scene.starting("Stage").or(Scene.starting("Index")).and(message -> message.to()
-                            .equals(slow.id)));
+            scene.network.holdRequests(Scene.starting("Stage")
+                    .or(Scene.starting("Index"))
+                    .and(message -> message.to().equals(slow.id)));
 
             var replaced = scene.start(scene.upload(Scene.TABLE, "", file(200, "2")));
             stutter(scene, List.of(slow), 4000, () -> true);

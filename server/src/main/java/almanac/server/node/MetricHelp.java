@@ -10,7 +10,7 @@ public final class MetricHelp {
             entry("request_seconds", "HTTP requests, by route and status; for an edit, the time of its commit"),
             entry("ready", "1 if the node has caught up, its folders work, and it is not stopping"),
             entry("slow", "1 while the node is far slower than its like, and leaves its work to them"),
- entry("free_bytes", "Room on the disk of the node's folder"),
+            entry("free_bytes", "Room on the disk of the node's folder"),
             entry("revision", "How far the node's mirror of the map has come"),
             entry("folder_bytes", "What the node's folder holds"),
             entry("folder_files", "Files in the node's folder"),

@@ -137,7 +137,7 @@ final class NodeOperations implements Operations {
     private void sample() {
         NodeStatus.Report report = status.report();
         set("ready", report.ready() ? 1 : 0);
- set("slow", Boolean.TRUE.equals(report.details().get(NodeStatus.SLOW)) ? 1 : 0);
+        set("slow", Boolean.TRUE.equals(report.details().get(NodeStatus.SLOW)) ? 1 : 0);
         set("free_bytes", report.freeBytes());
         set("revision", report.revision());
         report.details().forEach((role, part) -> {

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeStatus {
     static final String SLOW = "slow";
 
- private static final long ASK_MILLIS = 1000;
+    private static final long ASK_MILLIS = 1000;
     private static final long EXPOSURE_MILLIS = 10_000;
     private static final int LAGGING_SHOWN = 20;
     private static final int TROUBLES_SHOWN = 20;
@@ -156,7 +156,7 @@ final class NodeStatus {
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put(SLOW, engine.node().members().isSlow(self.id()));
- details.put("config", config());
+        details.put("config", config());
         if (certificates != null) {
             details.put("tls", certificates.status(Instant.now()));
         }

@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import java.util.Optional;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -53,6 +52,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /**
@@ -62,7 +62,7 @@ import java.util.function.IntSupplier;
 public final class RunningNode implements AutoCloseable {
     private static final long BUDGET_CHECK_MILLIS = 250;
     private static final long SLOWNESS_CHECK_MILLIS = 250;
- private static final long DAY_SECONDS = 24 * 60 * 60;
+    private static final long DAY_SECONDS = 24 * 60 * 60;
     /** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
     private static final long HEAP_PER_COPY_THREAD = 128 << 20;
 

@@ -185,7 +185,9 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     /** Who should lead in place of this member. */
     Optional<Report> successor(List<String> wanted) {
         return others.stream()
-                .filter(other -> other.ready() && wanted.contains(other.id()) && self.voters().contains(other.id()))
+                .filter(other -> other.ready()
+                        && wanted.contains(other.id())
+                        && self.voters().contains(other.id()))
                 .min(Comparator.comparing(Report::slow));
     }
 

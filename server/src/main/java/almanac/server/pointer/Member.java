@@ -74,7 +74,7 @@ final class Member implements AutoCloseable {
     private volatile State state;
     private volatile Census census;
     private volatile boolean caughtUp;
- private volatile boolean slow;
+    private volatile boolean slow;
     private volatile String note = "starting";
     private volatile boolean closed;
     /** What the disk holds, read once for each wait. */

@@ -11,7 +11,6 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -74,8 +73,8 @@ final class Pledge {
                 .filter(bytes -> bytes.limit() > HEAD_BYTES && bytes.getLong(FORMAT_AT) == Versions.FORMAT)
                 .map(bytes -> {
                     byte[] tail = new byte[bytes.limit() - HEAD_BYTES];
- bytes.get(HEAD_BYTES, tail);
- Decoder in = new Decoder(tail);
+                    bytes.get(HEAD_BYTES, tail);
+                    Decoder in = new Decoder(tail);
                     return new Left(
                             in.number(),
                             bytes.getLong(TERM_AT),

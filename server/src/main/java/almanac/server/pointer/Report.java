@@ -26,7 +26,9 @@ record Report(
         Position position,
         long term,
         boolean leads,
-        boolean ready, boolean slow, boolean forced,
+        boolean ready,
+        boolean slow,
+        boolean forced,
         List<Long> invited,
         long turn,
         long epoch) {
@@ -52,7 +54,10 @@ record Report(
                 in.number(),
                 Position.read(in),
                 in.number(),
-                in.flag(), in.flag(), in.flag(), in.flag(),
+                in.flag(),
+                in.flag(),
+                in.flag(),
+                in.flag(),
                 in.list(Decoder::number),
                 in.number(),
                 in.number());

@@ -69,8 +69,10 @@ final class MajorityPut {
 
     CompletableFuture<Void> start() {
         startNanos = System.nanoTime();
-        Replica first =
-                holders.stream().filter(holder -> holder.isResponsive() && !isBehind(holder)).findFirst().orElse(null);
+        Replica first = holders.stream()
+                .filter(holder -> holder.isResponsive() && !isBehind(holder))
+                .findFirst()
+                .orElse(null);
         // A pull is a plain bulk put, which a full node refuses.
         if (lane == Lane.PROMPT
                 || relief != null

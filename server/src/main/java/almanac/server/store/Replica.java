@@ -28,7 +28,7 @@ final class Replica {
     private volatile long askedAtNanos;
     private volatile long stalledUntilNanos = System.nanoTime();
     private volatile boolean refusing;
- private volatile boolean slow;
+    private volatile boolean slow;
     private volatile boolean roomForUploads = true;
 
     Replica(NodeConfig node) {
@@ -60,7 +60,7 @@ final class Replica {
                     if (failure == null) {
                         answering = true;
                         roomForUploads = state.hasRoomForUploads();
- slow = state.isSlow();
+                        slow = state.isSlow();
                     }
                 });
     }

@@ -68,7 +68,7 @@ public final class StoreService implements AutoCloseable {
     private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
     private final CountDownLatch closing = new CountDownLatch(1);
     private volatile boolean recovered;
- private volatile boolean slow;
+    private volatile boolean slow;
     private volatile @Nullable String recoveryError;
 
     private StoreService(
@@ -100,7 +100,7 @@ public final class StoreService implements AutoCloseable {
                 () -> recovered,
                 inDoubt,
                 this::vouches,
- () -> slow,
+                () -> slow,
                 new Missed(peers::followers),
                 peers::fence,
                 peers::repairLag);

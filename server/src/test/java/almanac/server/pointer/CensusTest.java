@@ -35,7 +35,10 @@ class CensusTest {
                 id.hashCode(),
                 Position.firstOf(2, 7),
                 1,
-                false, false, false, false,
+                false,
+                false,
+                false,
+                false,
                 List.of(),
                 0,
                 0);

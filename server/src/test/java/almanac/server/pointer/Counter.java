@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Identity;
@@ -8,6 +7,7 @@ import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.SwapResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -27,9 +27,9 @@ final class Counter implements AutoCloseable {
     private final AtomicLong acknowledged = new AtomicLong();
     private final Set<Long> won = ConcurrentHashMap.newKeySet();
     /** The revision of each join that a client has seen, by its key and number. */
- private final Map<String, Long> joins = new ConcurrentHashMap<>();
+    private final Map<String, Long> joins = new ConcurrentHashMap<>();
 
- private final Queue<Throwable> violations = new ConcurrentLinkedQueue<>();
+    private final Queue<Throwable> violations = new ConcurrentLinkedQueue<>();
     private final List<Thread> clients;
     private volatile boolean closed;
 

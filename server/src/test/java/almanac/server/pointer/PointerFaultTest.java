@@ -19,8 +19,8 @@ class PointerFaultTest {
         FREEZE_LEADER,
         FILL_LEADERS_DISK,
         CRASH_BESIDE_A_LOST_MEMBER,
- CRASH_ALL,
- KILL_ALL,
+        CRASH_ALL,
+        KILL_ALL,
         KILL_MAJORITY_TWICE
     }
 

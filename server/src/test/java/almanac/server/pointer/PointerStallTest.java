@@ -59,7 +59,6 @@ class PointerStallTest {
         }
     }
 
-
     @AfterEach
     void removeFaults() {
         CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
