@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import almanac.server.backup.Target;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,7 +161,7 @@ class EmptyStoresTest {
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
 
         Path backups = home.resolve("backups");
-        assertThatThrownBy(() -> Backup.take(cluster.config(), backups, OptionalInt.of(1), new Tally()))
+        assertThatThrownBy(() -> Backup.take(cluster.config(), Target.of(backups), OptionalInt.of(1), new Tally()))
                 .hasMessageContaining("too few store nodes are ready");
         assertThat(backups).isDirectoryNotContaining("glob:**.backup");
     }

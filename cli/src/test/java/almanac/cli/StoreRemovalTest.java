@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import almanac.server.backup.Target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.Folders;
@@ -104,7 +105,7 @@ class StoreRemovalTest {
         ClusterConfig config = cluster.config();
         ClusterConfig stale = new ClusterConfig(config.folder(), config.nodes().subList(0, 2), config.settings());
 
-        Backup.Result backup = Backup.take(stale, almanac.home().resolve("saved"), OptionalInt.empty(), new Tally());
+        Backup.Result backup = Backup.take(stale, Target.of(almanac.home().resolve("saved")), OptionalInt.empty(), new Tally());
 
         assertThat(backup.damaged()).isEmpty();
         assertThat(backup.tables()).isEqualTo(TABLES);
@@ -128,7 +129,7 @@ class StoreRemovalTest {
         assertThat(LocalCluster.open(cluster.config().folder()).config().with(Role.STORE))
                 .hasSize(3);
         // A backup reads from the store, and not from a node's cache.
-        assertThat(Backup.take(cluster.config(), almanac.home().resolve("saved"), OptionalInt.empty(), new Tally())
+        assertThat(Backup.take(cluster.config(), Target.of(almanac.home().resolve("saved")), OptionalInt.empty(), new Tally())
                         .damaged())
                 .isEmpty();
         for (int table = 0; table < TABLES; table++) {

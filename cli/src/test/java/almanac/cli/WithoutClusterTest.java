@@ -32,7 +32,7 @@ class WithoutClusterTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "backup s3://exports/backups",
+                "backup s3:exports/backups",
                 "recover gs://exports/backups",
                 "export acme/t -o s3://exports/t.csv",
                 "upload acme/t first.csv s3://exports/second.csv",

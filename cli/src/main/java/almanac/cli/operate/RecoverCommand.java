@@ -1,5 +1,6 @@
 package almanac.cli.operate;
 
+import almanac.server.backup.Target;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -45,8 +46,11 @@ import picocli.CommandLine.Parameters;
 public final class RecoverCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "BACKUP",
-            description = "A folder of backups, meaning its newest, or one .backup file in it.")
-    Path backup = Path.of("");
+            description = "A folder of backups or s3://bucket/prefix, meaning its newest, or one .backup or .step file there.")
+    String backup = "";
+
+    @Mixin
+    BucketOptions bucket = new BucketOptions();
 
     @Option(
             names = "--above-version",
@@ -67,7 +71,12 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Recovery recovery = Recovery.of(backup);
+        try (Target backups = bucket.open(backup)) {
+            return recover(Recovery.of(backups));
+        }
+    }
+
+    private int recover(Recovery recovery) throws IOException, InterruptedException {
         long version =
                 recovery.chooseVersion(aboveVersion == null ? OptionalLong.empty() : OptionalLong.of(aboveVersion));
         Path dir = folder.namedOrStandard();
@@ -100,7 +109,7 @@ public final class RecoverCommand implements Callable<Integer> {
                         "url",
                         url,
                         "file",
-                        result.file().toString(),
+                        result.file(),
                         "time",
                         time,
                         "tables",

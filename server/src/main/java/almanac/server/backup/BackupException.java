@@ -1,8 +1,26 @@
 package almanac.server.backup;
 
 /** A backup or a recovery can't go on. The message names the cause and the cure. */
-public final class BackupException extends RuntimeException {
+public sealed class BackupException extends RuntimeException {
     private static final long serialVersionUID = 1L;
+
+    /** The cleaner may have deleted a file before it was copied. */
+    static final class Overtaken extends BackupException {
+        private static final long serialVersionUID = 1L;
+
+        Overtaken(String table, Exception loss) {
+            super("the store no longer has a file of " + table + " (" + loss.getMessage()
+                    + "), and the backup was paused or cut off for long enough to explain that. Run it again");
+        }
+    }
+
+    static final class Ousted extends BackupException {
+        private static final long serialVersionUID = 1L;
+
+        Ousted(String folder) {
+            super("another backup has taken over " + folder + ". Run only one there at a time");
+        }
+    }
 
     BackupException(String message) {
         super(message);

@@ -1,5 +1,8 @@
 package almanac.server.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.io.InputStream;
 import almanac.engine.core.Cbor;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.CorruptFileException;
@@ -36,6 +39,7 @@ final class BackupFile {
      * @param highestVersion of any table, or of the recovery that the cluster came from
      * @param damaged the tables that are left out, since the store had lost files of theirs
      * @param records the tenants, tokens, placements and whatever else of the map outlasts a cluster
+     * @param step null for a full backup. A step has only the tables and records that have changed
      */
     record Header(
             long revision,
@@ -45,10 +49,19 @@ final class BackupFile {
             Lineage lineage,
             Map<String, String> settings,
             Map<String, byte[]> records,
-            List<String> damaged) {
-        /** A backup of release 0.1.0 has no such list. */
+            List<String> damaged, @Nullable Step step) {
+ /** A backup of release 0.1.0 has no such list. */
         Header {
             damaged = Objects.requireNonNullElse(damaged, List.of());
+        }
+
+        /** Of its point. */
+        int allTables() {
+            return step == null ? tables : step.allTables();
+        }
+
+        Header asFull(Map<String, byte[]> allRecords) {
+            return new Header(revision, wallMillis, highestVersion, allTables(), lineage, settings, allRecords, damaged, null);
         }
 
         Map<String, Tenant> tenants() {
@@ -57,20 +70,19 @@ final class BackupFile {
 
         private Header of(AdminToken owner) {
             Lineage inferred = Lineage.withoutIdentity(owner.adminToken(), revision);
-            return new Header(revision, wallMillis, highestVersion, tables, inferred, settings, records, damaged);
+            return new Header(revision, wallMillis, highestVersion, tables, inferred, settings, records, damaged, null);
         }
     }
+
+    /** @param after the revision of the point before */
+    record Step(long after, int allTables, List<String> removedRecords, List<String> removedTables) {}
 
     /** What format 1 has in place of a lineage. */
     private record AdminToken(String adminToken) {}
 
     private BackupFile() {}
 
-    static Header headerOf(Path file) throws IOException {
-        try (Reader reader = new Reader(file)) {
-            return reader.header();
-        }
-    }
+    
 
     static final class Writer implements Closeable {
         private final DataOutputStream out;
@@ -103,13 +115,14 @@ final class BackupFile {
     }
 
     static final class Reader implements Closeable {
-        private final Path file;
+        private final String file;
         private final DataInputStream in;
         private final Header header;
 
-        Reader(Path file) throws IOException {
+        /** It closes the stream. {@code file} is for messages. */
+ Reader(String file, InputStream bytes) throws IOException {
             this.file = file;
-            this.in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 20));
+            this.in = new DataInputStream(new BufferedInputStream(bytes, 1 << 16));
             try {
                 this.header = readHeader();
             } catch (IOException | RuntimeException e) {
@@ -122,16 +135,21 @@ final class BackupFile {
             return header;
         }
 
-        /** Can be read once. */
+        String location() {
+ return file;
+ }
+
+ /** Can be read once. */
         Stream<SavedTable> tables() {
             return LongStream.range(0, header.tables()).mapToObj(_ -> SavedTable.decode(frame()));
         }
 
         private Header readHeader() throws IOException {
-            if (Files.size(file) < Long.BYTES + Integer.BYTES || in.readLong() != MAGIC) {
+            ByteBuffer start = ByteBuffer.wrap(in.readNBytes(Long.BYTES + Integer.BYTES));
+ if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
                 throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
             }
-            int format = in.readInt();
+            int format = start.getInt();
             if (format < 1 || format > FORMAT_VERSION) {
                 throw new BackupException(file + " has format " + format + "; use the release that wrote it");
             }

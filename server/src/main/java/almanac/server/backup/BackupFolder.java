@@ -1,29 +1,21 @@
 package almanac.server.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.keyed.FileRef;
-import almanac.server.disk.Disk;
-import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -32,155 +24,151 @@ import java.util.stream.Stream;
  * backup's own file comes last.
  *
  * <pre>
- * 20270105T120000.000Z.backup   a {@link BackupFile}
- * objects/                      data files and large runs
- * recovered-at-VERSION          an empty note of each recovery from this folder
+ * 20270105T120000.000Z.backup                a {@link BackupFile}
+ * 20270105T120000.000Z-CHAIN-7.backup        the same, as a {@link Link} of a chain
+ * steps/20270105T120002.000Z-CHAIN-8.step    what changed since point 7
+ * objects/                                   data files and large runs
+ * recovered-at-VERSION                       an empty note of each recovery from this folder
  * </pre>
  */
-record BackupFolder(Path path) {
+record BackupFolder(Vault vault) {
     /** The cure for a backup that can't be read. */
     static final String SET_ASIDE = "Move it away, with a copy of objects/, where --keep would delete its files";
 
-    private static final String BACKUP = ".backup";
-    private static final String DRAFT = ".partial";
-    private static final String RECOVERED = "recovered-at-";
-    private static final DateTimeFormatter TIME =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+    static final String OBJECTS = "objects/";
 
-    static BackupException damaged(Path file) {
+    private static final String RECOVERED = "recovered-at-";
+
+    static BackupException damaged(String file) {
         return new BackupException(file + " is missing or damaged. Use another copy of it, or another backup");
     }
 
-    /** Makes the folder, keeps other backups out of it until closed, and removes what an interrupted one left. */
-    Closeable lock() throws IOException {
-        Disk.createPrivateFolder(path);
-        Disk.createPrivateFolder(objects());
-        FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
-        if (lock.tryLock() == null) {
-            lock.close();
-            throw new BackupException("another backup is being written to " + path + "; wait for it");
-        }
-        for (Path draft : list(objects(), "", DRAFT)) {
-            Files.delete(draft);
-        }
-        return lock;
+    static BackupException busy(String folder) {
+        return new BackupException("another backup is being written to " + folder + "; wait for it");
     }
 
-    /** The complete ones. {@link Shelf} orders them. */
-    List<Path> backups() throws IOException {
-        return list(path, "", BACKUP);
+    /** The checksum is part of the name, so that two clusters' objects of one name can't be mixed up. */
+    static String objectOf(FileRef file) {
+        String name = ObjectNames.of((Address.Stored) file.address()).replace('/', '-');
+        return OBJECTS + name + "-" + HexFormat.of().toHexDigits(file.checksum());
+    }
+
+    String locate(String name) {
+        return vault.locate(name);
+    }
+
+    /** The full backups and the steps. {@link Shelf} orders them. */
+    List<String> files() throws IOException {
+        return Stream.concat(
+                        vault.list("").stream().filter(name -> name.endsWith(Link.FULL)),
+                        vault.list(Link.STEPS).stream()
+                                .filter(name -> Link.named(name).isPresent()))
+                .toList();
+    }
+
+    static List<Link> linksAmong(List<String> files) {
+        return files.stream().flatMap(name -> Link.named(name).stream()).toList();
     }
 
     /** A name that no backup has, even if the clock has been here before. */
-    Path backupAt(long wallMillis) {
+    String backupAt(long wallMillis) throws IOException {
+        List<String> taken = vault.list("");
         return LongStream.iterate(wallMillis, millis -> millis + 1)
-                .mapToObj(millis -> path.resolve(TIME.format(Instant.ofEpochMilli(millis)) + BACKUP))
-                .filter(name -> !Files.exists(name))
+                .mapToObj(millis -> Link.TIME.format(Instant.ofEpochMilli(millis)) + Link.FULL)
+                .filter(name -> !taken.contains(name))
                 .findFirst()
                 .orElseThrow();
     }
 
-    /** The checksum is part of the name, so that two clusters' objects of one name can't be mixed up. */
-    Path objectOf(FileRef file) {
-        String name = ObjectNames.of((Address.Stored) file.address()).replace('/', '-');
-        return objects().resolve(name + "-" + HexFormat.of().toHexDigits(file.checksum()));
+    BackupFile.Reader open(String name) throws IOException {
+        return new BackupFile.Reader(locate(name), vault.read(name));
     }
 
-    /** An empty file that only its owner can read. */
-    Path draft() throws IOException {
-        return Files.createTempFile(objects(), "", DRAFT);
-    }
-
-    void publish(Path draft, Path name) throws IOException {
-        Disk.sync(draft);
-        Files.move(draft, name, StandardCopyOption.ATOMIC_MOVE);
+    BackupFile.Header headerOf(String name) throws IOException {
+        try (BackupFile.Reader reader = open(name)) {
+            return reader.header();
+        }
     }
 
     /** Publishes a backup's own file, once it has been read back and the names of its objects are safe. */
-    void complete(Path draft, Path name) throws IOException {
-        try {
-            objectsOf(draft);
-        } catch (RuntimeException e) {
-            throw new BackupException("the new backup can't be read back, so none was made. " + e.getMessage());
+    void complete(Path draft, String name) throws IOException {
+        if (Files.exists(draft)) {
+            try {
+                objectsIn(new BackupFile.Reader(draft.toString(), Files.newInputStream(draft)));
+            } catch (RuntimeException e) {
+                throw new BackupException("the new backup can't be read back, so none was made. " + e.getMessage());
+            }
+            vault.sync();
+            vault.requireLock();
+            vault.publish(draft, name);
         }
-        Disk.sync(objects());
-        publish(draft, name);
-        Disk.sync(path);
+        vault.sync();
     }
 
-    /** Reads the whole file. */
-    static boolean isIntact(Path copy, FileRef file) throws IOException {
-        try (FileChannel channel = FileChannel.open(copy, READ);
-                Arena arena = Arena.ofConfined()) {
-            file.verifyMapped(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-            return true;
-        } catch (NoSuchFileException | CorruptFileException e) {
-            return false;
+    /** Verified. */
+    byte[] read(FileRef object) throws IOException {
+        try (InputStream in = vault.read(objectOf(object))) {
+            byte[] bytes = new byte[object.length()];
+            if (in.readNBytes(bytes, 0, bytes.length) == bytes.length && in.read() < 0) {
+                object.verify(MemorySegment.ofArray(bytes));
+                return bytes;
+            }
+        } catch (NoSuchFileException | CorruptFileException _) {
+            // As for one of the wrong length.
         }
+        throw damaged(locate(objectOf(object)));
     }
 
     /** Deletes these backups, and the objects that no other needs. If any other can't be read, it deletes nothing. */
-    void delete(List<Path> superseded) throws IOException {
-        Set<Path> needed = new HashSet<>();
-        for (Path backup : backups()) {
-            if (!superseded.contains(backup)) {
-                try {
-                    needed.addAll(objectsOf(backup));
-                } catch (IOException | RuntimeException e) {
-                    throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
-                            + " tell which files " + backup + " needs. " + SET_ASIDE + ". " + e.getMessage());
-                }
+    void delete(List<String> superseded) throws IOException {
+        Set<String> needed = new HashSet<>();
+        for (String file : files()) {
+            if (!superseded.contains(file)) {
+                needed.addAll(objectsOf(file));
             }
         }
-        for (Path backup : superseded) {
-            Files.delete(backup);
-        }
-        Disk.sync(path);
-        for (Path object : list(objects(), "", "")) {
-            if (!needed.contains(object)) {
-                Files.delete(object);
-            }
-        }
+        deleteNow(superseded);
+        deleteNow(vault.list(OBJECTS).stream()
+                .filter(object -> !needed.contains(object))
+                .toList());
+    }
+
+    void deleteNow(List<String> names) throws IOException {
+        vault.requireLock();
+        vault.delete(names);
+        vault.sync();
     }
 
     /** The highest version that a recovery from this folder is known to have jumped to, or 0. */
     long lastRecovery() throws IOException {
-        return list(path, RECOVERED, "").stream()
-                .map(note -> note.getFileName().toString().substring(RECOVERED.length()))
-                .filter(version -> version.matches("[0-9]{1,16}"))
-                .mapToLong(Long::parseLong)
+        return vault.list("").stream()
+                .filter(name -> name.matches(RECOVERED + "[0-9]{1,16}"))
+                .mapToLong(name -> Long.parseLong(name.substring(RECOVERED.length())))
                 .max()
                 .orElse(0);
     }
 
     /** A backup on a read-only disk can be recovered too, and then only the clock keeps two recoveries apart. */
     void noteRecovery(long version) throws IOException {
-        if (Files.isWritable(path)) {
-            Files.createFile(path.resolve(RECOVERED + version));
-            Disk.sync(path);
+        vault.note(RECOVERED + version);
+    }
+
+    /** Reads all of a full backup or a step. */
+    Set<String> objectsOf(String file) {
+        try {
+            return objectsIn(open(file));
+        } catch (IOException | RuntimeException e) {
+            throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
+                    + " tell which files " + locate(file) + " needs. " + SET_ASIDE + ". " + e.getMessage());
         }
     }
 
-    /** Reads all of a backup's own file. */
-    private List<Path> objectsOf(Path backup) throws IOException {
-        try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
+    private static Set<String> objectsIn(BackupFile.Reader reader) throws IOException {
+        try (reader) {
             return reader.tables()
                     .flatMap(table -> table.objects().stream())
-                    .map(this::objectOf)
-                    .toList();
-        }
-    }
-
-    private Path objects() {
-        return path.resolve("objects");
-    }
-
-    private static List<Path> list(Path folder, String start, String end) throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.getFileName().toString().startsWith(start)
-                            && file.getFileName().toString().endsWith(end))
-                    .sorted()
-                    .toList();
+                    .map(BackupFolder::objectOf)
+                    .collect(Collectors.toSet());
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
  *
  * @param records the cluster's map
  */
-record Ownership(Lineage lineage, OperatorMap.Records records) {
+record Ownership(Lineage lineage, OperatorMap.Records records, BackupFolder folder) {
     boolean covers(Shelf.Entry entry) {
         return entry.lineage().cluster() == null
                 ? !entry.lineage().hasOwnerInDoubt() && coversWithoutIdentity(entry)
@@ -44,9 +44,9 @@ record Ownership(Lineage lineage, OperatorMap.Records records) {
         return hasEvidence;
     }
 
-    private static Map<String, Tenant> tenantsOf(Shelf.Entry entry) {
+    private Map<String, Tenant> tenantsOf(Shelf.Entry entry) {
         try {
-            return BackupFile.headerOf(entry.file()).tenants();
+            return folder.headerOf(entry.file()).tenants();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -51,7 +51,7 @@ import java.util.stream.Collectors;
  * that no object's name is used twice.
  */
 public final class Recovery {
-    private static final int OBJECTS_AT_ONCE = 4;
+    private static final int OBJECTS_AT_ONCE = 8;
 
     /**
      * There while the cluster's store holds nothing but part of a recovery, which may be run again. It names the backup's line.
@@ -60,23 +60,24 @@ public final class Recovery {
     private static final String UNFINISHED = "recovery.unfinished";
 
     public record Result(
-            Path file, long backupMillis, int tables, long version, long suspendedTokens, boolean hasNewAuthority) {}
+            String file, long backupMillis, int tables, long version, long suspendedTokens, boolean hasNewAuthority) {}
 
-    private final Path file;
+    private final String file;
     private final BackupFolder folder;
-    private final BackupFile.Header header;
+    /** Of a step, it has only the records that changed. */
+ private final BackupFile.Header header;
 
-    private Recovery(Path file) throws IOException {
+    private Recovery(BackupFolder folder, String file) throws IOException {
         this.file = file;
-        this.folder = new BackupFolder(requireNonNull(file.getParent()));
-        this.header = BackupFile.headerOf(file);
+        this.folder = folder;
+        this.header = folder.headerOf(file);
     }
 
     /** From a backup's own file, or from the one in a folder that holds the history of all others there. */
-    public static Recovery of(Path backup) throws IOException {
+    public static Recovery of(Target backup) throws IOException {
         List<Recovery> newest = newestIn(backup);
         if (newest.size() > 1) {
-            throw new BackupException(backup + " holds backups of several clusters, or of forks of one's history. Name"
+            throw new BackupException(backup.folder().locate("") + " holds backups of several clusters, or of forks of one's history. Name"
                     + " the file that you mean. The newest of each:"
                     + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
@@ -84,24 +85,24 @@ public final class Recovery {
     }
 
     /** A backup's own file, or the newest of each cluster and fork in a folder. */
-    public static List<Recovery> newestIn(Path backup) throws IOException {
-        Path path = backup.toAbsolutePath().normalize();
-        if (!Files.isDirectory(path)) {
-            return List.of(new Recovery(path));
+    public static List<Recovery> newestIn(Target backup) throws IOException {
+        BackupFolder folder = backup.folder();
+        if (backup.file() instanceof String file) {
+            return List.of(new Recovery(folder, file));
         }
-        Shelf shelf = Shelf.of(new BackupFolder(path));
+        Shelf shelf = Shelf.of(folder);
         List<Recovery> newest = new ArrayList<>();
         for (Shelf.Entry entry : shelf.newest()) {
-            newest.add(new Recovery(entry.file()));
+            newest.add(new Recovery(folder, entry.file()));
         }
         if (!shelf.unreadable().isEmpty()) {
             throw new BackupException(
-                    shelf.unreadable().getFirst() + " is damaged or of a later release, and may be the"
+                    folder.locate(shelf.unreadable().getFirst()) + " is damaged or of a later release, and may be the"
                             + " newest. " + BackupFolder.SET_ASIDE + ", or name the file that you mean."
                             + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
         if (newest.isEmpty()) {
-            throw new BackupException(path + " holds no complete backup. Name the folder that `almanac backup` wrote");
+            throw new BackupException(folder.locate("") + " holds no complete backup. Name the folder that `almanac backup` wrote");
         }
         return newest;
     }
@@ -110,7 +111,7 @@ public final class Recovery {
         Lineage lineage = header.lineage();
         String owner =
                 lineage.hasOwnerInDoubt() ? "of some cluster that release 0.1.0 recovered" : "line " + lineage.line();
-        return "%n  %s: %d tables, %s, revision %d".formatted(file, header.tables(), owner, header.revision());
+        return "%n  %s: %d tables, %s, revision %d".formatted(folder.locate(file), header.allTables(), owner, header.revision());
     }
 
     /** The tables that the backup lacks, since the store had lost files of theirs. */
@@ -126,14 +127,14 @@ public final class Recovery {
     /** Reads the whole backup, and throws unless every byte is as it was written. */
     public Result verify(Tally tally) throws IOException {
         Set<FileRef> objects = new LinkedHashSet<>();
-        try (BackupFile.Reader reader = new BackupFile.Reader(file)) {
-            reader.tables().forEach(table -> {
+        try (Moment moment = Moment.of(folder, file)) {
+            moment.forEachTable(table -> {
                 objects.addAll(table.objects());
                 tally.addTable();
             });
         }
-        objects.stream().gather(mapConcurrent(OBJECTS_AT_ONCE, this::verified)).forEach(tally::addBytes);
-        return new Result(file, header.wallMillis(), header.tables(), header.highestVersion(), 0, false);
+        objects.stream().gather(mapConcurrent(OBJECTS_AT_ONCE, object -> read(object).length)).forEach(tally::addBytes);
+        return new Result(folder.locate(file), header.wallMillis(), header.allTables(), header.highestVersion(), 0, false);
     }
 
     /** Refuses a cluster that has had a map, as far as its folder here shows. */
@@ -166,14 +167,15 @@ public final class Recovery {
     public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
         PeerNetwork network = PeerNetwork.forOperator(cluster);
-        try (CompressingStore store = ObjectStores.open(cluster, network)) {
+        try (CompressingStore store = ObjectStores.open(cluster, network);
+ Moment moment = Moment.of(folder, file)) {
             begin(cluster, store, network);
             // An earlier attempt may have chosen a higher one, and its segments must count as old claims.
             long version = Math.max(leastVersion, Segments.firstUnused(store));
             folder.noteRecovery(version);
-            RecoveredRecords records = new RecoveredRecords(header, version);
+            RecoveredRecords records = new RecoveredRecords(moment.header(), version);
             placeAnew(records, cluster);
-            PointerStore.Changes map = records.at(load(store, records, version, tally));
+            PointerStore.Changes map = records.at(load(moment, store, records, version, tally));
             // The folder may be the lost cluster's own, emptied of its nodes.
             cluster.adminTokenFile().renew();
             cluster.secretFile().renew();
@@ -183,7 +185,7 @@ public final class Recovery {
             // If the mark came back, a second recovery could write over the cluster.
             Disk.sync(cluster.folder());
             return new Result(
-                    file, header.wallMillis(), header.tables(), version, records.suspendedTokens(), hasNewAuthority);
+                    folder.locate(file), header.wallMillis(), header.allTables(), version, records.suspendedTokens(), hasNewAuthority);
         }
     }
 
@@ -209,12 +211,11 @@ public final class Recovery {
     }
 
     /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */
-    private long load(ObjectStore store, RecoveredRecords records, long version, Tally tally) throws IOException {
+    private long load(Moment moment, ObjectStore store, RecoveredRecords records, long version, Tally tally) throws IOException {
         Segments segments = new Segments(store, version, tally);
         Map<Long, Label> labels = new HashMap<>();
         Set<FileRef> objects = new LinkedHashSet<>();
-        try (BackupFile.Reader reader = new BackupFile.Reader(file)) {
-            reader.tables().forEach(table -> {
+        moment.forEachTable(table -> {
                 objects.addAll(table.objects());
                 records.addTable(
                         table.name(),
@@ -229,7 +230,6 @@ public final class Recovery {
                 }
                 tally.addTable();
             });
-        }
         long revision = segments.save();
         labels.forEach((owner, label) ->
                 Patiently.await(() -> store.put(Label.nameOf(owner), Cbor.encode(label), ObjectStore.Lane.BULK)));
@@ -281,24 +281,15 @@ public final class Recovery {
     }
 
     private int put(ObjectStore store, FileRef object) {
-        try {
-            verified(object);
-            byte[] bytes = Files.readAllBytes(folder.objectOf(object));
-            String name = ObjectNames.of((Address.Stored) object.address());
-            Patiently.await(() -> store.put(name, bytes, ObjectStore.Lane.BULK));
-            return bytes.length;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        byte[] bytes = read(object);
+        String name = ObjectNames.of((Address.Stored) object.address());
+        Patiently.await(() -> store.put(name, bytes, ObjectStore.Lane.BULK));
+        return bytes.length;
     }
 
-    /** Returns its length. */
-    private int verified(FileRef object) {
+    private byte[] read(FileRef object) {
         try {
-            if (!BackupFolder.isIntact(folder.objectOf(object), object)) {
-                throw BackupFolder.damaged(folder.objectOf(object));
-            }
-            return object.length();
+            return folder.read(object);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,7 @@
 package almanac.server.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
@@ -12,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * A table as a backup holds it: a snapshot without history. The files that lay in packs are inline, and those that were
- * objects of their own are in the {@link BackupFolder}.
+ * objects of their own are in the {@link BackupFolder}. In a step, a small file may instead be {@linkplain #carried carried}.
  */
 record SavedTable(String name, Snapshot snapshot) {
     /** Leaves out the links to earlier versions and the last commit's change, whose files a backup doesn't copy. */
@@ -43,10 +45,41 @@ record SavedTable(String name, Snapshot snapshot) {
         return Base.decode(snapshot.base().inlineBytes());
     }
 
+    /** Stands for the file at that place among the {@link #smallFiles} of the table at the point before. */
+    static FileRef carried(FileRef file, int place) {
+        return file.at(new Address.Packed(0, 0, place));
+    }
+
+    /** The same table, with what it carries as {@code before} has it. */
+    SavedTable after(@Nullable SavedTable before) {
+        List<FileRef> files = before == null ? List.of() : before.smallFiles();
+        return move(file -> {
+            if (!(file.address() instanceof Address.Packed at) || at.pack() != 0) {
+                return file;
+            }
+            if (at.offset() >= files.size() || !carried(files.get(at.offset()), at.offset()).equals(file)) {
+                throw BackupFolder.damaged("a step of " + name);
+            }
+            return files.get(at.offset());
+        });
+    }
+
+    SavedTable move(UnaryOperator<FileRef> move) {
+        return new SavedTable(name, snapshot.move(base().move(move, move).encode(), move, move));
+    }
+
+    /** All but its base and its {@link #objects}, in a fixed order. */
+    List<FileRef> smallFiles() {
+        return files().filter(file -> !(file.address() instanceof Address.Stored)).toList();
+    }
+
+    private Stream<FileRef> files() {
+        return Stream.concat(snapshot.files().stream().skip(1), base().files().stream());
+    }
+
     /** The files that are objects of their own. */
     List<FileRef> objects() {
-        return Stream.concat(snapshot.files().stream(), base().files().stream())
-                .filter(file -> file.address() instanceof Address.Stored)
+        return files().filter(file -> file.address() instanceof Address.Stored)
                 .distinct()
                 .toList();
     }

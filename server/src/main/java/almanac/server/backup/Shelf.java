@@ -1,5 +1,8 @@
 package almanac.server.backup;
 
+import java.util.stream.Collectors;
+import java.util.function.BinaryOperator;
+import java.util.Map;
 import almanac.engine.tenant.Tenant;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,19 +13,19 @@ import java.util.function.Predicate;
 
 /**
  * The backups in a folder, which several clusters may share, by the history that they hold. Names and times order
- * nothing, since a clock may have been wrong.
+ * nothing, since a clock may have been wrong. Of a chain's steps it has only the last.
  *
  * @param unreadable those that are damaged or of a later release, so that nothing is known of them
  */
-record Shelf(List<Entry> entries, List<Path> unreadable) {
+record Shelf(List<Entry> entries, List<String> unreadable) {
     /**
      * A backup's header, less its bulk.
      *
      * @param firstTenantMillis for a backup without an identity, when its oldest tenant was made. Otherwise 0
      */
     record Entry(
-            Path file, Lineage lineage, long revision, long wallMillis, long highestVersion, long firstTenantMillis) {
-        static Entry of(Path file, BackupFile.Header header) {
+            String file, Lineage lineage, long revision, long wallMillis, long highestVersion, long firstTenantMillis) {
+        static Entry of(String file, BackupFile.Header header) {
             long firstTenantMillis = header.lineage().cluster() != null
                     ? 0
                     : header.tenants().values().stream()
@@ -51,10 +54,16 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
 
     static Shelf of(BackupFolder folder) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        List<Path> unreadable = new ArrayList<>();
-        for (Path file : folder.backups()) {
+        List<String> unreadable = new ArrayList<>();
+        List<String> files = folder.files();
+        Map<String, Link> ends = BackupFolder.linksAmong(files).stream()
+                .collect(Collectors.toMap(Link::chain, link -> link, BinaryOperator.maxBy(Link.ORDER)));
+        for (String file : files) {
+            if (Link.named(file).filter(link -> !link.isFull() && !ends.containsValue(link)).isPresent()) {
+                continue;
+            }
             try {
-                entries.add(Entry.of(file, BackupFile.headerOf(file)));
+                entries.add(Entry.of(file, folder.headerOf(file)));
             } catch (IOException | RuntimeException _) {
                 unreadable.add(file);
             }
@@ -75,7 +84,7 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
     }
 
     /** Those that {@code latest} supersedes and that are its cluster's own, newest first. */
-    List<Path> before(Entry latest, Predicate<Entry> isOwn) {
+    List<String> before(Entry latest, Predicate<Entry> isOwn) {
         return entries.stream()
                 .filter(entry -> !entry.file().equals(latest.file()))
                 .filter(entry -> latest.holds(entry) && isOwn.test(entry))

@@ -36,14 +36,15 @@ public final class OperatorMap implements AutoCloseable {
         /** The records of a family, by name. */
         public <T> SortedMap<String, T> of(Family<T> family) {
             SortedMap<String, T> records = new TreeMap<>();
-            values.forEach((key, value) -> {
-                if (key.startsWith(family.prefix())) {
-                    records.put(
+            within(values, family).forEach((key, value) -> records.put(
                             key.substring(family.prefix().length()),
-                            family.decoder().apply(value));
-                }
-            });
+                            family.decoder().apply(value)));
             return records;
+        }
+
+        /** A view of a family's records, by key. */
+        public static SortedMap<String, byte[]> within(SortedMap<String, byte[]> values, Family<?> family) {
+            return values.subMap(family.prefix(), family.prefix() + Character.MAX_VALUE);
         }
     }
 
@@ -74,6 +75,10 @@ public final class OperatorMap implements AutoCloseable {
 
     private void catchUp() {
         long wanted = Patiently.await(() -> explained(store.barrier()));
+        if (wanted < revision) {
+            // Every disk of the cluster has been rolled back.
+            revision = 0;
+        }
         while (revision < wanted) {
             long known = revision;
             PointerStore.Changes step = Patiently.await(() -> store.changesAfter(known));

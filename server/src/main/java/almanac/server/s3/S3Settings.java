@@ -1,5 +1,7 @@
 package almanac.server.s3;
 
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,8 +21,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** All that says which bucket to use, and as whom. The SDK is left nothing to discover. */
-public record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentials credentials) {
+/** All that says which bucket to use, and as whom. Unless {@code s3_credentials} says so, the SDK is left nothing to discover. */
+public record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentialsProvider credentials) {
     static S3Settings of(Map<String, String> settings, Map<String, String> environment) {
         String endpoint = required(settings, "s3_endpoint", "the settings in cluster.json");
         if (!endpoint.matches("https?://[^/@\\s]+/?")) {
@@ -36,17 +38,23 @@ public record S3Settings(URI endpoint, Region region, String bucket, String pref
             throw new IllegalArgumentException(
                     "s3_prefix must look like prod or teams/prices, in at most 256 characters");
         }
-        String id = required(environment, "AWS_ACCESS_KEY_ID", "the environment");
-        String secret = required(environment, "AWS_SECRET_ACCESS_KEY", "the environment");
-        String session = environment.getOrDefault("AWS_SESSION_TOKEN", "");
         return new S3Settings(
                 URI.create(endpoint),
                 Region.of(region),
                 bucket,
                 prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/",
-                session.isEmpty()
-                        ? AwsBasicCredentials.create(id, secret)
-                        : AwsSessionCredentials.create(id, secret, session));
+                "sdk".equals(settings.get("s3_credentials"))
+                        ? DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build()
+                        : StaticCredentialsProvider.create(keysIn(environment)));
+    }
+
+    private static AwsCredentials keysIn(Map<String, String> environment) {
+        String id = required(environment, "AWS_ACCESS_KEY_ID", "the environment");
+        String secret = required(environment, "AWS_SECRET_ACCESS_KEY", "the environment");
+        String session = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+        return session.isEmpty()
+                ? AwsBasicCredentials.create(id, secret)
+                : AwsSessionCredentials.create(id, secret, session);
     }
 
     /** For a command that names its own buckets. What the settings lack comes from the usual variables, or else is Amazon's. */
@@ -71,7 +79,7 @@ public record S3Settings(URI endpoint, Region region, String bucket, String pref
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
                 .region(region)
-                .credentialsProvider(StaticCredentialsProvider.create(credentials))
+                .credentialsProvider(credentials)
                 // Named, since the environment could otherwise turn the checksums off.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_SUPPORTED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_SUPPORTED)

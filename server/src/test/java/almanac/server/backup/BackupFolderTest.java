@@ -17,11 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupFolderTest {
     private BackupFolder folder;
+ private Path path;
 
     @BeforeEach
     void create(@TempDir Path path) throws IOException {
-        folder = new BackupFolder(path);
-        folder.lock().close();
+        this.path = path;
+ folder = new BackupFolder(new DiskVault(path));
+        folder.vault().lock().close();
     }
 
     @Test
@@ -30,11 +32,11 @@ class BackupFolderTest {
         for (int table = 0; table < 10_000; table++) {
             records.put("placement/tenant-%03d/skus-%03d".formatted(table / 100, table % 100), new byte[1]);
         }
-        Path file = folder.backupAt(0);
+        String file = folder.backupAt(0);
         folder.complete(draft(1, 0, records), file);
 
-        assertThat(BackupFile.headerOf(file).records().keySet()).isEqualTo(records.keySet());
-        assertThat(Recovery.of(folder.path()).verify(new Tally()).file()).isEqualTo(file);
+        assertThat(folder.headerOf(file).records().keySet()).isEqualTo(records.keySet());
+        assertThat(Recovery.of(Target.of(path)).verify(new Tally()).file()).isEqualTo(folder.locate(file));
     }
 
     @Test
@@ -44,7 +46,7 @@ class BackupFolderTest {
         assertThatThrownBy(() -> folder.complete(lackingItsTable, folder.backupAt(0)))
                 .isInstanceOf(BackupException.class)
                 .hasMessageContaining("can't be read back");
-        assertThat(folder.backups()).isEmpty();
+        assertThat(folder.files()).isEmpty();
     }
 
     @Test
@@ -53,10 +55,10 @@ class BackupFolderTest {
         Path drill = withoutIdentity(10 + VersionJump.LEAST_JUMP, 1);
         Path real = withoutIdentity(20, 1);
 
-        assertThatThrownBy(() -> Recovery.of(folder.path()))
+        assertThatThrownBy(() -> Recovery.of(Target.of(path)))
                 .hasMessageContainingAll("several clusters", drill.toString(), real.toString());
         Files.delete(drill);
-        assertThat(Recovery.of(folder.path()).verify(new Tally()).file()).isEqualTo(real);
+        assertThat(Recovery.of(Target.of(path)).verify(new Tally()).file()).isEqualTo(real.toString());
     }
 
     @Test
@@ -65,9 +67,9 @@ class BackupFolderTest {
         Path earlier = withoutIdentity(micros, 1);
         Path later = withoutIdentity(micros + 3_600_000_000L, 1);
 
-        assertThatThrownBy(() -> Recovery.of(folder.path()))
+        assertThatThrownBy(() -> Recovery.of(Target.of(path)))
                 .hasMessageContainingAll("Name the file", earlier.toString(), later.toString());
-        assertThat(Recovery.of(earlier).verify(new Tally()).file()).isEqualTo(earlier);
+        assertThat(Recovery.of(Target.of(earlier)).verify(new Tally()).file()).isEqualTo(earlier.toString());
     }
 
     @Test
@@ -75,22 +77,22 @@ class BackupFolderTest {
         Path former = withoutIdentity(1000, 1);
         Path present = withoutIdentity(20, 2);
 
-        assertThatThrownBy(() -> Recovery.of(folder.path()))
+        assertThatThrownBy(() -> Recovery.of(Target.of(path)))
                 .hasMessageContainingAll("several clusters", former.toString(), present.toString());
     }
 
     private Path withoutIdentity(long revision, long tenantMillis) throws IOException {
         Tenant tenant = new Tenant(tenantMillis, Tenant.State.LIVE, List.of());
-        Path file = folder.backupAt(0);
+        String file = folder.backupAt(0);
         folder.complete(draft(revision, 0, Map.of("tenant/acme", Cbor.encode(tenant))), file);
-        return file;
+        return path.resolve(file);
     }
 
     private Path draft(long revision, int tables, Map<String, byte[]> records) throws IOException {
-        Path draft = folder.draft();
+        Path draft = folder.vault().draft();
         Lineage lineage = Lineage.withoutIdentity("admin", revision);
         new BackupFile.Writer(
-                        draft, new BackupFile.Header(revision, 0, 0, tables, lineage, Map.of(), records, List.of()))
+                        draft, new BackupFile.Header(revision, 0, 0, tables, lineage, Map.of(), records, List.of(), null))
                 .close();
         return draft;
     }

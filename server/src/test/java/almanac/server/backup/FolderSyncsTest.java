@@ -21,7 +21,7 @@ class FolderSyncsTest {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
             new ClusterConfig(home.resolve("clusters/prod"), List.of(), Map.of()).write();
-            new BackupFolder(home.resolve("backups/prod")).lock().close();
+            new DiskVault(home.resolve("backups/prod")).lock().close();
             recording.dump(events);
         }
         assertThat(RecordingFile.readAllEvents(events))

@@ -58,12 +58,12 @@ class OwnershipTest {
         return new Tenant(millis, Tenant.State.LIVE, List.of(1L));
     }
 
-    private static Ownership upgradedAt(long revision, Tenant tenant) {
+    private Ownership upgradedAt(long revision, Tenant tenant) {
         Identity identity = new Identity("cluster", "line", List.of(new Identity.Era(1, 1, revision, false)));
         Map<String, byte[]> records = Map.of("identity", Cbor.encode(identity), "tenant/acme", Cbor.encode(tenant));
         return new Ownership(
                 Lineage.of(identity, null, "admin", revision + 100),
-                new OperatorMap.Records(revision + 100, new TreeMap<>(records)));
+                new OperatorMap.Records(revision + 100, new TreeMap<>(records)), new BackupFolder(new DiskVault(folder)));
     }
 
     private Shelf.Entry backupAt(long revision) throws IOException {
@@ -76,8 +76,8 @@ class OwnershipTest {
                 Lineage.withoutIdentity("admin", revision),
                 Map.of(),
                 Map.of("tenant/acme", Cbor.encode(FIRST)),
-                List.of());
-        new BackupFile.Writer(file, header).close();
-        return Shelf.Entry.of(file, header);
+                List.of(), null);
+ new BackupFile.Writer(file, header).close();
+        return Shelf.Entry.of(folder.relativize(file).toString(), header);
     }
 }

@@ -28,7 +28,7 @@ class RecoveredRecordsTest {
     private static Map<String, byte[]> recover(Map<String, byte[]> saved, long version, Map<String, Long> tables) {
         Lineage lineage = Lineage.withoutIdentity("admin", 1);
         RecoveredRecords records = new RecoveredRecords(
-                new BackupFile.Header(1, 0, 0, tables.size(), lineage, Map.of(), saved, List.of()), version);
+                new BackupFile.Header(1, 0, 0, tables.size(), lineage, Map.of(), saved, List.of(), null), version);
         tables.forEach((name, backedUp) -> records.addTable(name, ANY, backedUp));
         return records.at(version).changes().stream()
                 .collect(Collectors.toMap(PointerStore.Change::key, PointerStore.Change::value));

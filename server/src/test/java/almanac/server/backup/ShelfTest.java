@@ -49,8 +49,8 @@ class ShelfTest {
 
     @Test
     void backupWithoutAnIdentityBelongsToTheClusterOfItsAdminToken() {
-        Shelf.Entry own = new Shelf.Entry(Path.of("own"), Lineage.withoutIdentity("first", 10), 10, 0, 0, 0);
-        Shelf.Entry other = new Shelf.Entry(Path.of("other"), Lineage.withoutIdentity("other", 10), 10, 0, 0, 0);
+        Shelf.Entry own = new Shelf.Entry("own", Lineage.withoutIdentity("first", 10), 10, 0, 0, 0);
+        Shelf.Entry other = new Shelf.Entry("other", Lineage.withoutIdentity("other", 10), 10, 0, 0, 0);
         Shelf.Entry latest = entry("2027", PROD, null, 20);
         assertThat(shelf(own, other, latest).before(latest, _ -> true)).containsExactly(own.file());
     }
@@ -59,8 +59,8 @@ class ShelfTest {
     void backupWhoseOwnerIsInDoubtIsSupersededOnlyByWhatWasRecoveredFromIt() {
         long revision = 1L << 50;
         Lineage lineage = Lineage.withoutIdentity("first", revision);
-        Shelf.Entry drill = new Shelf.Entry(Path.of("drill"), lineage, revision, 1, 0, 0);
-        Shelf.Entry twin = new Shelf.Entry(Path.of("twin"), lineage, revision, 2, 0, 0);
+        Shelf.Entry drill = new Shelf.Entry("drill", lineage, revision, 1, 0, 0);
+        Shelf.Entry twin = new Shelf.Entry("twin", lineage, revision, 2, 0, 0);
         Shelf.Entry upgraded = entry("2027", PROD, null, revision + 100);
         Shelf.Entry recovered = entry("2028", started("prod", "second"), lineage, 2 * revision);
 
@@ -76,7 +76,7 @@ class ShelfTest {
     /** The line's name also serves as its admin token. */
     private static Shelf.Entry entry(String year, Identity identity, Lineage origin, long revision) {
         Lineage lineage = Lineage.of(identity, origin, identity.line(), revision);
-        return new Shelf.Entry(Path.of(year), lineage, revision, Long.parseLong(year), 0, 0);
+        return new Shelf.Entry(year, lineage, revision, Long.parseLong(year), 0, 0);
     }
 
     private static Shelf shelf(Shelf.Entry... entries) {

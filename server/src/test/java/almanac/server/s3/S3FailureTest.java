@@ -1,5 +1,13 @@
 package almanac.server.s3;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static almanac.engine.port.ObjectStore.Lane.BULK;
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.streamed;
@@ -63,6 +71,49 @@ class S3FailureTest {
         server.start();
         settings = Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
         store = new S3ObjectStore(S3Settings.of(settings, KEYS), troubles);
+    }
+
+    /** Every provider before the stand-in is pointed at nothing, and the one after it is off. */
+    @Test
+    void keysFromTheSdksProvidersAreRenewed(@TempDir Path empty) throws IOException {
+        assumeTrue(System.getenv().keySet().stream().noneMatch(name -> name.startsWith("AWS_")));
+        AtomicLong issued = new AtomicLong();
+        server.createContext("/keys", exchange -> {
+            byte[] keys = """
+                {"AccessKeyId": "issued-%d", "SecretAccessKey": "s", "Token": "t", "Expiration": "%s"}"""
+                    .formatted(issued.incrementAndGet(), Instant.now().plusSeconds(2))
+                    .getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, keys.length);
+            exchange.getResponseBody().write(keys);
+            exchange.close();
+        });
+        Map<String, String> properties = Map.of(
+                "aws.disableEc2Metadata", "true",
+                "aws.containerCredentialsFullUri", settings.get("s3_endpoint") + "/keys",
+                "aws.sharedCredentialsFile", empty.resolve("none").toString(),
+                "aws.configFile", empty.resolve("none").toString());
+        Map<String, String> withSdk = new HashMap<>(settings);
+        withSdk.put("s3_credentials", "sdk");
+        Set<String> used = ConcurrentHashMap.newKeySet();
+        properties.forEach(System::setProperty);
+        try (Bucket bucket = new Bucket(withSdk, Map.of())) {
+            StoreCluster.await("a second key is used", () -> {
+                script.add(exchange -> {
+                    used.add(exchange.getRequestHeaders().getFirst("Authorization").replaceAll(".*=(issued-[0-9]+)/.*", "$1"));
+                    exchange.sendResponseHeaders(200, -1);
+                    exchange.close();
+                });
+                try {
+                    bucket.write("file", new byte[1]);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                return used.size() > 1;
+            });
+        } finally {
+            properties.keySet().forEach(System::clearProperty);
+        }
+        assertThat(used).allMatch(key -> key.matches("issued-[0-9]+"));
     }
 
     @AfterEach

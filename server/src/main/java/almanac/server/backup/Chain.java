@@ -1,0 +1,202 @@
+package almanac.server.backup;
+
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.format.keyed.FileRef;
+import almanac.server.node.OperatorMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the {@link Link}s of one chain, and knows what the newest holds. One thread. */
+final class Chain {
+    /** The records that are new or differ, and the keys of those that are gone. */
+    private record Difference(SortedMap<String, byte[]> changed, List<String> removed) {
+        static Difference between(SortedMap<String, byte[]> before, SortedMap<String, byte[]> now) {
+            Difference difference = new Difference(new TreeMap<>(), new ArrayList<>());
+            Iterator<Map.Entry<String, byte[]>> olds = before.entrySet().iterator();
+            Map.Entry<String, byte[]> old = olds.hasNext() ? olds.next() : null;
+            for (Map.Entry<String, byte[]> record : now.entrySet()) {
+                byte[] was = null;
+                for (; old != null && old.getKey().compareTo(record.getKey()) <= 0; old = olds.hasNext() ? olds.next() : null) {
+                    if (old.getKey().equals(record.getKey())) {
+                        was = old.getValue();
+                    } else {
+                        difference.removed.add(old.getKey());
+                    }
+                }
+                if (!Arrays.equals(was, record.getValue())) {
+                    difference.changed.put(record.getKey(), record.getValue());
+                }
+            }
+            for (; old != null; old = olds.hasNext() ? olds.next() : null) {
+                difference.removed.add(old.getKey());
+            }
+            return difference;
+        }
+    }
+
+    private record Pending(Link link, Contents contents, Copier.Copied copied, long bytes) {}
+
+    private final BackupFolder folder;
+    private final Copier copier;
+
+    /** The addresses that each table's small files had in the cluster when it was last saved. */
+    private final Map<String, List<FileRef>> smallFiles = new HashMap<>();
+
+    private Link newest;
+    private Contents contents;
+    private BackupFile.Header header;
+    private SortedMap<String, byte[]> lasting = new TreeMap<>();
+    private long writtenBytes;
+    private long lastPurge;
+
+    /** Its file may have arrived though the call failed, so no other may get its number. */
+    private @Nullable Pending pending;
+
+    Chain(BackupFolder folder, Copier copier, Contents contents, Copier.Copied first) throws IOException {
+        this.folder = folder;
+        this.copier = copier;
+        this.contents = contents;
+        this.header = first.header();
+        String name = HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+        this.newest = new Link(header.wallMillis(), name, 0, true);
+        try {
+            publish(new Pending(newest, contents, first, Files.size(first.draft())));
+        } finally {
+            Files.deleteIfExists(first.draft());
+        }
+    }
+
+    Link newest() {
+        return newest;
+    }
+
+    Lineage lineage() {
+        return header.lineage();
+    }
+
+    List<String> damaged() {
+        return header.damaged();
+    }
+
+    /** Of its first full backup and all its steps. */
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** The number of the last step that brought a purge, or 0. */
+    long lastPurge() {
+        return lastPurge;
+    }
+
+    /**
+     * Adds a step, unless nothing has changed. Returns false if the cluster has left this chain's history.
+     *
+     * @param isHeld whether the cleaner has been held back since before the map was read
+     */
+    boolean extend(Contents now, BooleanSupplier isHeld) throws IOException {
+        if (pending != null) {
+            publish(pending);
+        }
+        Lineage lineage = now.lineage();
+        if (!lineage.line().equals(lineage().line()) || !lineage.includes(lineage())) {
+            return false;
+        }
+        Difference pointers = Difference.between(pointersOf(contents), pointersOf(now));
+        Set<String> lacked = Set.copyOf(header.damaged());
+        Difference records = Difference.between(lasting, now.lasting(lacked));
+        // The horizon moves with the clock.
+        records.changed().keySet().removeIf(key -> key.startsWith(Horizon.FAMILY.prefix()));
+        if (List.of(pointers, records).stream()
+                .allMatch(each -> each.changed().isEmpty() && each.removed().isEmpty())) {
+            return true;
+        }
+        SortedMap<String, Pointer> tables = new OperatorMap.Records(0, pointers.changed()).of(Pointer.FAMILY);
+        long wallMillis = System.currentTimeMillis();
+        Copier.Copied copied = copier.copy(new Copier.Order(
+                tables,
+                table -> smallFiles.getOrDefault(table, List.of()),
+                table -> lacked.contains(table) || isHeld.getAsBoolean(),
+                damaged -> stepTo(now, wallMillis, tables, pointers.removed(), damaged)));
+        Link link = new Link(wallMillis, newest.chain(), newest.number() + 1, false);
+        pending = new Pending(link, now, copied, Files.size(copied.draft()));
+        publish(pending);
+        return true;
+    }
+
+    private BackupFile.Header stepTo(
+            Contents now,
+            long wallMillis,
+            SortedMap<String, Pointer> tables,
+            List<String> removedPointers,
+            Set<String> newlyDamaged) {
+        List<String> removed = new ArrayList<>(removedPointers.stream()
+                .map(key -> key.substring(Pointer.FAMILY.prefix().length()))
+                .toList());
+        SortedSet<String> damaged = new TreeSet<>(header.damaged());
+        damaged.removeIf(table -> tables.containsKey(table) || removed.contains(table));
+        damaged.addAll(newlyDamaged);
+        removed.addAll(newlyDamaged);
+        Difference records = Difference.between(lasting, now.lasting(damaged));
+        return new BackupFile.Header(
+                now.map().revision(),
+                wallMillis,
+                Math.max(header.highestVersion(), now.highestVersion(tables.values())),
+                tables.size() - newlyDamaged.size(),
+                now.lineage(),
+                header.settings(),
+                records.changed(),
+                List.copyOf(damaged),
+                new BackupFile.Step(
+                        header.revision(), pointersOf(now).size() - damaged.size(), records.removed(), removed));
+    }
+
+    private void publish(Pending next) throws IOException {
+        try {
+            folder.complete(next.copied().draft(), next.link().name());
+        } catch (BackupException refused) {
+            // It was never sent.
+            pending = null;
+            Files.deleteIfExists(next.copied().draft());
+            throw refused;
+        }
+        pending = null;
+        Map<String, Erasure> erased = contents.map().of(Erasure.FAMILY);
+        next.contents().map().of(Erasure.FAMILY).forEach((table, erasure) -> {
+            Erasure known = erased.get(table);
+            if (known == null || known.revision() != erasure.revision()) {
+                lastPurge = next.link().number();
+            }
+        });
+        newest = next.link();
+        contents = next.contents();
+        header = next.copied().header();
+        lasting.putAll(header.records());
+        if (header.step() instanceof BackupFile.Step step) {
+            step.removedRecords().forEach(lasting::remove);
+            step.removedTables().forEach(smallFiles::remove);
+        }
+        smallFiles.putAll(next.copied().smallFiles());
+        writtenBytes += next.bytes();
+    }
+
+    private static SortedMap<String, byte[]> pointersOf(Contents contents) {
+        return OperatorMap.Records.within(contents.map().values(), Pointer.FAMILY);
+    }
+}

@@ -1,0 +1,130 @@
+package almanac.server.backup;
+
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.LastBackup;
+import almanac.engine.catalog.Membership;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Recovered;
+import almanac.engine.catalog.Restarting;
+import almanac.engine.clean.Sweep;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Upload;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.StoredFiles;
+import almanac.engine.tenant.Crowding;
+import almanac.engine.tenant.Room;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Snapshot;
+import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Disk;
+import almanac.server.identity.FolderTag;
+import almanac.server.identity.StoreRun;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import almanac.server.node.Patiently;
+import almanac.server.pointer.Runs;
+import almanac.server.s3.ObjectStores;
+import almanac.server.store.ClosableObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.Collection;
+
+/** What a backup takes from a cluster's map. */
+record Contents(ClusterConfig cluster, OperatorMap.Records map) {
+    /** Records that mean nothing outside their own cluster, or that a recovery writes anew. All others are copied. */
+    private static final List<Family<?>> LEFT_OUT = List.of(
+            Pointer.FAMILY,
+            Claims.Claim.FAMILY,
+            Upload.FAMILY,
+            Part.FAMILY,
+            Room.FAMILY,
+            Crowding.Full.FAMILY,
+            Sweep.FAMILY,
+            Horizon.FAMILY,
+            Hold.FAMILY,
+            Erasure.FAMILY,
+            LastBackup.FAMILY,
+            Draining.FAMILY,
+            Membership.FAMILY,
+            Restarting.FAMILY,
+            FolderTag.FAMILY,
+            StoreRun.FAMILY,
+            Runs.FAMILY,
+            Identity.FAMILY,
+            Lineage.ORIGIN,
+            Recovered.FAMILY);
+
+
+    Lineage lineage() {
+        return Lineage.of(
+                map.of(Identity.FAMILY).get(""), map.of(Lineage.ORIGIN).get(""), cluster.adminToken(), map.revision());
+    }
+
+    /** The records that outlast a cluster. */
+    SortedMap<String, byte[]> lasting(Set<String> damaged) {
+        SortedMap<String, byte[]> lasting = new TreeMap<>(map.values());
+        LEFT_OUT.forEach(family -> OperatorMap.Records.within(lasting, family).clear());
+        damaged.forEach(table -> lasting.remove(Placement.FAMILY.key(table)));
+        map.of(Horizon.FAMILY)
+                .forEach((name, horizon) -> lasting.put(
+                        Horizon.FAMILY.key(name), Horizon.FAMILY.encoder().apply(horizon.timeAlone())));
+        return lasting;
+    }
+
+    /** Of those tables, and of the recovery that the cluster came from. */
+    long highestVersion(Collection<Pointer> tables) {
+        return LongStream.concat(
+                        tables.stream().mapToLong(Pointer::version),
+                        map.of(Recovered.FAMILY).values().stream().mapToLong(Recovered::version))
+                .max()
+                .orElse(0);
+    }
+
+    /** The hold must be older than the map. */
+    Copier.Order all(Lineage lineage, CleanerHold hold) {
+        SortedMap<String, Pointer> tables = map.of(Pointer.FAMILY);
+        long wallMillis = System.currentTimeMillis();
+        return new Copier.Order(
+                tables,
+                _ -> List.of(),
+                _ -> hold.isUnbroken(),
+                damaged -> new BackupFile.Header(
+                        map.revision(),
+                        wallMillis,
+                        highestVersion(tables.values()),
+                        tables.size() - damaged.size(),
+                        lineage,
+                        cluster.settings(),
+                        lasting(damaged),
+                        damaged.stream().sorted().toList(),
+                        null));
+    }
+}

@@ -1,0 +1,232 @@
+package almanac.server.backup;
+
+import static java.util.stream.Gatherers.mapConcurrent;
+
+import almanac.engine.catalog.Pointer;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.StoredFiles;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Snapshot;
+import almanac.server.disk.Disk;
+import almanac.server.node.Patiently;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Copies tables from a cluster's store into a folder. Their files are immutable, and checked against the snapshots'
+ * checksums, so a copy that the cleaner overtakes can fail, but can't be wrong. One call at a time.
+ */
+final class Copier {
+    private static final int TABLES_AT_ONCE = 128;
+    private static final int OBJECTS_AT_ONCE = 8;
+    private static final int CACHED_BASE_BYTES = 32 << 20;
+
+    /**
+     * What to copy.
+     *
+     * @param saved the small files of a table that the point before has, in the order of {@link SavedTable#smallFiles}
+     * @param isDamage whether a file that a table lacks was lost, and can't have been cleaned up
+     * @param header the file's, given the tables that are left out as damaged
+     */
+    record Order(
+            SortedMap<String, Pointer> tables,
+            Function<String, List<FileRef>> saved,
+            Predicate<String> isDamage,
+            Function<Set<String>, BackupFile.Header> header) {}
+
+    /**
+     * @param draft is still to be {@linkplain BackupFolder#complete completed}
+     * @param smallFiles of each table, with their addresses in the cluster
+     * @param reusedBytes were in the folder already
+     */
+    record Copied(Path draft, BackupFile.Header header, Map<String, List<FileRef>> smallFiles, long reusedBytes) {}
+
+    private record Read(SavedTable table, List<FileRef> smallFiles) {}
+
+    private final BackupFolder folder;
+    private final ObjectStore store;
+    private final StoredFiles files;
+    private final Tally tally;
+    private final Set<String> present = ConcurrentHashMap.newKeySet();
+    private final Set<String> used = ConcurrentHashMap.newKeySet();
+
+    /** Most commits leave a table's base as it is. */
+    private final Cache<FileRef, byte[]> bases = Caffeine.newBuilder()
+            .maximumWeight(CACHED_BASE_BYTES)
+            .<FileRef, byte[]>weigher((_, bytes) -> 200 + bytes.length)
+            .executor(Runnable::run)
+            .build();
+
+    Copier(BackupFolder folder, ObjectStore store, Tally tally) {
+        this.folder = folder;
+        this.store = store;
+        this.files = new StoredFiles(store);
+        this.tally = tally;
+    }
+
+    /** Throws {@link BackupException.Overtaken} if a file is gone that may have been cleaned up. */
+    Copied copy(Order order) throws IOException {
+        Set<String> damaged = new ConcurrentSkipListSet<>();
+        while (true) {
+            Path draft = folder.vault().draft();
+            boolean isKept = false;
+            try {
+                int known = damaged.size();
+                Copied copied = copy(order, damaged, draft);
+                // The header comes first, and must say what follows.
+                isKept = damaged.size() == known;
+                if (isKept) {
+                    return copied;
+                }
+            } finally {
+                if (!isKept) {
+                    Files.deleteIfExists(draft);
+                }
+            }
+        }
+    }
+
+    /** From now on, {@link #deleteUnused} spares the objects that copied tables name. */
+    void watchUse() {
+        used.clear();
+    }
+
+    void deleteUnused(List<String> objects) throws IOException {
+        List<String> unused =
+                objects.stream().filter(name -> !used.contains(name)).toList();
+        unused.forEach(present::remove);
+        folder.deleteNow(unused);
+    }
+
+    private Copied copy(Order order, Set<String> damaged, Path draft) throws IOException {
+        SortedMap<String, Pointer> tables = new TreeMap<>(order.tables());
+        tables.keySet().removeAll(damaged);
+        BackupFile.Header header = order.header().apply(Set.copyOf(damaged));
+        Map<FileRef, String> objects = new LinkedHashMap<>();
+        Map<String, List<FileRef>> smallFiles = new HashMap<>();
+        try (BackupFile.Writer writer = new BackupFile.Writer(draft, header)) {
+            tables.entrySet().stream()
+                    .gather(mapConcurrent(
+                            TABLES_AT_ONCE,
+                            table -> unlessDamaged(
+                                    order, damaged, table.getKey(), () -> read(order, table.getKey(), table.getValue()))))
+                    .flatMap(Optional::stream)
+                    .forEach(read -> {
+                        writer.add(read.table());
+                        smallFiles.put(read.table().name(), read.smallFiles());
+                        read.table().objects().forEach(object -> objects.put(object, read.table().name()));
+                        tally.addTable();
+                    });
+        }
+        long reusedBytes = objects.entrySet().stream()
+                .gather(mapConcurrent(
+                        OBJECTS_AT_ONCE,
+                        object -> unlessDamaged(
+                                order,
+                                damaged,
+                                object.getValue(),
+                                () -> copyUnlessThere(object.getKey())
+                                        ? 0L
+                                        : object.getKey().length())))
+                .flatMap(Optional::stream)
+                .reduce(0L, Long::sum);
+        return new Copied(draft, header, smallFiles, reusedBytes);
+    }
+
+    private static <T> Optional<T> unlessDamaged(Order order, Set<String> damaged, String table, Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            if (!order.isDamage().test(table)) {
+                throw new BackupException.Overtaken(table, e);
+            }
+            damaged.add(table);
+            return Optional.empty();
+        }
+    }
+
+    private Read read(Order order, String name, Pointer pointer) {
+        Snapshot snapshot = SavedTable.withoutHistory(Snapshot.decode(bytesOf(pointer.snapshot())));
+        byte[] baseBytes = bases.getIfPresent(snapshot.base());
+        if (baseBytes == null) {
+            baseBytes = bytesOf(snapshot.base());
+            bases.put(snapshot.base(), baseBytes);
+        }
+        FileRef base = Base.decode(baseBytes).withoutLineage().encode();
+        SavedTable inCluster = new SavedTable(name, snapshot.move(base, same -> same, same -> same));
+        List<FileRef> saved = order.saved().apply(name);
+        SavedTable table = inCluster.move(file -> {
+            if (!(file.address() instanceof Address.Packed)) {
+                return file;
+            }
+            int place = saved.indexOf(file);
+            return place >= 0 ? SavedTable.carried(file, place) : file.at(new Address.Inline(bytesOf(file)));
+        });
+        return new Read(table, inCluster.smallFiles());
+    }
+
+    private byte[] bytesOf(FileRef file) {
+        byte[] bytes = Patiently.await(() -> files.readOnce(file, ObjectStore.Lane.BULK));
+        tally.addBytes(bytes.length);
+        return bytes;
+    }
+
+    /** An earlier backup's copy is replaced if it has rotted. Returns whether it copied. */
+    private boolean copyUnlessThere(FileRef file) {
+        String copy = BackupFolder.objectOf(file);
+        used.add(copy);
+        try {
+            boolean isThere = present.contains(copy) || folder.vault().has(copy, file);
+            if (!isThere) {
+                download(file, copy);
+            }
+            present.add(copy);
+            return !isThere;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void download(FileRef file, String copy) throws IOException {
+        String name = ObjectNames.of((Address.Stored) file.address());
+        Path draft = folder.vault().draft();
+        try {
+            try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+                Patiently.await(() -> store.stream(name, file.length(), Disk.into(channel)));
+            }
+            if (!DiskVault.isIntact(draft, file)) {
+                throw new BackupException("the copy of " + name + " fails its checksum. Check the backup's disk");
+            }
+            folder.vault().publish(draft, copy);
+            tally.addBytes(file.length());
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package almanac.server.backup;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Gatherers.mapConcurrent;
+
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.server.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One point that can be recovered: a full backup, with any steps applied to it. One thread. */
+final class Moment implements Closeable {
+    private static final int STEPS_AT_ONCE = 16;
+
+    private final BackupFolder folder;
+    private final String full;
+    private final Map<String, byte[]> records = new TreeMap<>();
+
+    /** Each small file of these is {@linkplain SavedTable#carried carried} from the full backup, or in the spool. */
+    private final Map<String, SavedTable> changed = new HashMap<>();
+
+    private final Set<String> removed = new HashSet<>();
+    private BackupFile.Header last;
+    private @Nullable FileChannel spool;
+
+    private Moment(BackupFolder folder, String full) throws IOException {
+        this.folder = folder;
+        this.full = full;
+        this.last = folder.headerOf(full);
+        records.putAll(last.records());
+    }
+
+    /** Reads all steps up to that file, if it is one. */
+    static Moment of(BackupFolder folder, String file) throws IOException {
+        Link step = Link.named(file).filter(link -> !link.isFull()).orElse(null);
+        List<String> parts = step == null
+                ? List.of(file)
+                : step.madeOf(BackupFolder.linksAmong(folder.files())).stream()
+                        .map(Link::name)
+                        .toList();
+        if (parts.isEmpty()) {
+            throw new BackupException(folder.locate(file)
+                    + " rests on a file that is missing. Name a .backup file, or a step from before the gap");
+        }
+        Moment moment = new Moment(folder, parts.getFirst());
+        try {
+            parts.stream()
+                    .skip(1)
+                    .gather(mapConcurrent(STEPS_AT_ONCE, moment::open))
+                    .forEachOrdered(moment::apply);
+            return moment;
+        } catch (RuntimeException e) {
+            moment.close();
+            throw e;
+        }
+    }
+
+    /** As a full backup of this point would have it. */
+    BackupFile.Header header() {
+        return last.asFull(records);
+    }
+
+    /** With all small files inline. */
+    void forEachTable(Consumer<SavedTable> action) throws IOException {
+        Map<String, SavedTable> rest = new TreeMap<>(changed);
+        long[] count = {0};
+        Consumer<SavedTable> counted = action.andThen(_ -> count[0]++);
+        try (BackupFile.Reader reader = folder.open(full)) {
+            reader.tables().forEach(saved -> {
+                SavedTable newer = rest.remove(saved.name());
+                if (newer != null) {
+                    counted.accept(newer.after(saved).move(this::unspool));
+                } else if (!removed.contains(saved.name())) {
+                    counted.accept(saved);
+                }
+            });
+        }
+        rest.values().forEach(table -> counted.accept(table.after(null).move(this::unspool)));
+        if (count[0] != last.allTables()) {
+            throw BackupFolder.damaged(folder.locate(full));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (spool != null) {
+            spool.close();
+        }
+    }
+
+    private BackupFile.Reader open(String step) {
+        try {
+            return folder.open(step);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void apply(BackupFile.Reader reader) {
+        try (reader) {
+            BackupFile.Header header = reader.header();
+            BackupFile.Step step = header.step();
+            if (step == null || step.after() != last.revision() || !header.lineage().includes(last.lineage())) {
+                throw BackupFolder.damaged(reader.location());
+            }
+            records.putAll(header.records());
+            step.removedRecords().forEach(records::remove);
+            step.removedTables().forEach(changed::remove);
+            removed.addAll(step.removedTables());
+            reader.tables().forEach(table -> {
+                SavedTable spooled = table.move(this::spool);
+                changed.merge(table.name(), spooled, (before, now) -> now.after(before));
+            });
+            last = header;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The steps may hold more than fits in memory. */
+    private FileRef spool(FileRef file) {
+        if (!(file.address() instanceof Address.Inline(byte[] bytes))) {
+            return file;
+        }
+        try {
+            if (spool == null) {
+                spool = FileChannel.open(Files.createTempFile("almanac-steps-", ""), READ, WRITE, DELETE_ON_CLOSE);
+            }
+            long position = spool.size();
+            Disk.write(spool, position, ByteBuffer.wrap(bytes));
+            return file.at(new Address.Packed(position, 1, 0));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private FileRef unspool(FileRef file) {
+        if (spool == null || !(file.address() instanceof Address.Packed at)) {
+            return file;
+        }
+        try {
+            byte[] bytes = new byte[file.length()];
+            Disk.read(spool, at.claim(), bytes.length).get(bytes);
+            file.verify(MemorySegment.ofArray(bytes));
+            return file.at(new Address.Inline(bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

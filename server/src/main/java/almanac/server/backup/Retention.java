@@ -1,0 +1,49 @@
+package almanac.server.backup;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Which of a cluster's chained files stay: those of the newest point, and of one point from each of the last hours. */
+final class Retention {
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+    private static final Comparator<Link> BY_TIME =
+            Comparator.comparingLong(Link::wallMillis).thenComparing(Link.ORDER);
+
+    private Retention() {}
+
+    static long hourOf(long wallMillis) {
+        return Math.floorDiv(wallMillis, HOUR_MILLIS);
+    }
+
+    /** An hour in which nothing changed has the point that was then the newest. Hours that are yet to come all stay. */
+    static Set<Link> kept(Collection<Link> all, Link newest, long nowMillis, int hours) {
+        NavigableMap<Long, List<Link>> byHour = new TreeMap<>();
+        all.stream().sorted(BY_TIME).forEach(link -> byHour.computeIfAbsent(
+                        hourOf(link.wallMillis()), _ -> new ArrayList<>())
+                .add(link));
+        long first = hourOf(nowMillis) - hours + 1;
+        Set<Link> kept = new HashSet<>(newest.madeOf(all));
+        byHour.forEach((hour, links) -> {
+            if (hour >= first) {
+                kept.addAll(cheapest(links).madeOf(all));
+            }
+            Long next = byHour.higherKey(hour);
+            if (next != null && next > Math.max(first, hour + 1)) {
+                kept.addAll(links.getLast().madeOf(all));
+            }
+        });
+        return kept;
+    }
+
+    /** A full backup needs no other file, and the last one has the fewest rows that were purged since. */
+    private static Link cheapest(List<Link> ofAnHour) {
+        return ofAnHour.reversed().stream().filter(Link::isFull).findFirst().orElse(ofAnHour.getFirst());
+    }
+}

@@ -1,0 +1,76 @@
+package almanac.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    private static final long HOUR = 3_600_000;
+    private static final String CHAIN = "0123abcd";
+
+    @Test
+    void everyHourKeepsAPointThatWasCurrentInItAndEveryKeptStepIsWhole() {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            int hours = 1 + random.nextInt(6);
+            Link newest = new Link(0, CHAIN, 0, true);
+            List<Link> ever = new ArrayList<>(List.of(newest));
+            List<Link> folder = new ArrayList<>(ever);
+            for (long now = 0; now < 30 * HOUR; ) {
+                now += 1 + random.nextLong(random.nextInt(10) == 0 ? 5 * HOUR : HOUR / 3);
+                newest = new Link(now, CHAIN, newest.number() + 1, false);
+                ever.add(newest);
+                folder.add(newest);
+                if (random.nextInt(8) == 0) {
+                    folder.add(newest.asFull());
+                }
+
+                folder.retainAll(Retention.kept(folder, newest, now, hours));
+
+                assertThat(newest.madeOf(folder)).isNotEmpty();
+                assertThat(folder).allMatch(link -> !link.madeOf(folder).isEmpty());
+                for (long hour = Math.max(0, now / HOUR - hours + 1); hour <= now / HOUR; hour++) {
+                    List<Long> current = currentIn(hour, ever);
+                    assertThat(folder).as("seed %d, hour %d", seed, hour).anyMatch(link -> current.contains(link.number()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void filesFromBeforeAMergeGoOnceTheirHourHasPassed() {
+        Link first = new Link(HOUR / 2, CHAIN, 0, true);
+        Link purge = new Link(HOUR + 1, CHAIN, 1, false);
+        Link later = new Link(2 * HOUR, CHAIN, 2, false);
+        List<Link> all = List.of(first, purge, purge.asFull(), later);
+
+        assertThat(Retention.kept(all, later, 2 * HOUR, 3)).isEqualTo(Set.of(first, purge.asFull(), later));
+        assertThat(Retention.kept(all, later, 3 * HOUR, 3)).isEqualTo(Set.of(purge.asFull(), later));
+    }
+
+    @Test
+    void onlyAChainsOwnNamesAreTakenForLinks() {
+        Link step = new Link(1_800_000_000_123L, CHAIN, 7, false);
+
+        assertThat(Link.named(step.name())).contains(step);
+        assertThat(Link.named(step.asFull().name())).contains(step.asFull());
+        assertThat(Link.named("20270105T120000.000Z.backup")).isEmpty();
+        assertThat(Link.named(step.name() + ".copy")).isEmpty();
+        assertThat(Link.named("20271305T120000.000Z-0123abcd-1.backup")).isEmpty();
+    }
+
+    private static List<Long> currentIn(long hour, List<Link> ever) {
+        List<Link> within = ever.stream().filter(link -> link.wallMillis() / HOUR == hour).toList();
+        return within.isEmpty()
+                ? List.of(ever.stream()
+                        .filter(link -> link.wallMillis() / HOUR < hour)
+                        .toList()
+                        .getLast()
+                        .number())
+                : within.stream().map(Link::number).toList();
+    }
+}
