@@ -1,5 +1,6 @@
 package almanac.engine;
 
+import almanac.engine.lookup.Elders;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.ShardComparison;
@@ -70,6 +71,7 @@ public final class Engine {
     private final Tables tables;
     private final Reads reads;
     private final Lookups lookups;
+ private final Elders elders;
     private final Compactor compactor;
     private final Folds folds;
     private final LastReads lastReads;
@@ -123,7 +125,8 @@ public final class Engine {
                 : null;
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
-        lookups = new Lookups(node, copies, rowSets, rates, budget);
+        elders = new Elders(node, tokens, revocations);
+ lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);
@@ -164,6 +167,7 @@ public final class Engine {
             node.catalog().start();
             revocations.start();
             lookups.start();
+ elders.start();
             compactor.start();
             if (committer != null) {
                 committer.start();
@@ -291,7 +295,11 @@ public final class Engine {
         return reads;
     }
 
-    public Lookups lookups() {
+    public Elders elders() {
+ return elders;
+ }
+
+ public Lookups lookups() {
         return lookups;
     }
 

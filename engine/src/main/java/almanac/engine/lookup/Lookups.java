@@ -46,12 +46,14 @@ public final class Lookups {
     private final @Nullable Copies copies;
     private final Rates rates;
     private final Losses losses;
+ private final Elders elders;
     private final AbsentTables absent;
     private final @Nullable OwnCopies own;
     private final @Nullable OwnShards ownShards;
 
     /** {@code copies} is null on a node that doesn't serve. */
-    public Lookups(Node node, @Nullable Copies copies, OpenRowSets sets, Rates rates, Budget budget) {
+    public Lookups(Node node, @Nullable Copies copies, OpenRowSets sets, Rates rates, Budget budget, Elders elders) {
+ this.elders = elders;
         this.node = node;
         this.copies = copies;
         this.rates = rates;
@@ -202,6 +204,10 @@ public final class Lookups {
         Deadline deadline = Deadline.of(arrivalMillis, lookup.waitMillis());
         countKeys(lookup);
         if (!node.catalog().hasSynced()) {
+            Answer forwarded = withoutMap(lookup, allowance, deadline);
+            if (forwarded != null) {
+                return forwarded;
+            }
             absent.passBarrier(deadline);
         }
         losses.refuse(lookup.table(), lookup.minVersion());
@@ -222,6 +228,22 @@ public final class Lookups {
             }
         }
         return fromAnyCopy(lookup, allowance, deadline, ownFirst);
+    }
+
+    /** Null if it takes a barrier, or no copy is within reach. */
+    private @Nullable Answer withoutMap(Lookup lookup, Allowance allowance, Deadline deadline) {
+        Elders.Located located = elders.find(lookup.table(), lookup.minVersion());
+        if (located == null) {
+            return null;
+        }
+        if (!located.whereabouts().exists() && lookup.minVersion() == 0) {
+            throw new AlmanacException(lookup.table().notFound(AbsentTables.STALE));
+        }
+        List<String> holders = new ArrayList<>(located.whereabouts().holders());
+        holders.remove(node.id());
+        Collections.rotate(holders, node.id().hashCode());
+        return new OtherCopies(node, lookup, allowance, located.tenantGeneration())
+                .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
     }
 
     private void countKeys(Lookup lookup) {

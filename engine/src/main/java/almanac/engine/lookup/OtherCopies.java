@@ -52,11 +52,15 @@ final class OtherCopies {
     private volatile @Nullable KnownColumns known;
 
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
+        this(node, lookup, allowance, Tenant.generation(node.catalog(), lookup.table().tenant()));
+    }
+
+    OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration) {
         this.node = node;
         this.lookup = lookup;
         this.allowance = allowance;
         this.charge = allowance.charge;
-        this.tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
+        this.tenantGeneration = tenantGeneration;
     }
 
     /**

@@ -44,7 +44,10 @@ public final class Revocations {
     /** The ids of revoked tokens, until the mirror shows them. */
     private final Set<String> heard = new ConcurrentSkipListSet<>();
 
-    private int turn;
+    /** Before the first barrier, the least revision at which another node has vouched for a token. */
+ private long vouchedRevision = Long.MAX_VALUE;
+
+ private int turn;
 
     public Revocations(Scheduler scheduler, Catalog catalog, Members members, Calls calls) {
         this.scheduler = scheduler;
@@ -61,10 +64,15 @@ public final class Revocations {
         });
         Tasks.repeat(scheduler, "revocations", PAUSE_MILLIS, () -> {
             heard.removeIf(this::isInMirror);
-            if (catalog.hasSynced() && catalog.silentMillis() > SILENCE_MILLIS) {
+            if (catalog.hasSynced() ? catalog.silentMillis() > SILENCE_MILLIS : vouchedRevision < Long.MAX_VALUE) {
                 compareWith(nextPeers());
             }
         });
+    }
+
+    /** For a node without a map that takes a token on the word of a mirror at that revision. */
+    public void followFrom(long revision) {
+        vouchedRevision = Math.min(vouchedRevision, revision);
     }
 
     /** Any thread. Ask this before the mirror, to which an id moves from here. */
@@ -79,7 +87,7 @@ public final class Revocations {
     }
 
     private CompletableFuture<Void> compareWith(List<String> nodes) {
-        CompareRevoked mine = new CompareRevoked(catalog.revision(), List.copyOf(heard));
+        CompareRevoked mine = new CompareRevoked(catalog.hasSynced() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
                         .thenAccept(theirs -> heard.addAll(theirs.tokens()))

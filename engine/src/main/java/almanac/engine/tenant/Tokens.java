@@ -89,6 +89,10 @@ public final class Tokens {
             return false;
         }
         Token known = catalog.get(Token.FAMILY, grant.token());
+        if (known == null && !catalog.hasSynced()) {
+            // Another node has vouched for it.
+            return !grant.hasExpired(scheduler.wallMillis());
+        }
         return known == null ? grant.madeBy() == null : known.works(scheduler.wallMillis());
     }
 
@@ -98,6 +102,10 @@ public final class Tokens {
             throw ErrorCode.UNAUTHORIZED.because(
                     "The token expired, or was revoked or replaced, while the request was under way. Send it again with a valid one.");
         }
+    }
+
+    public static boolean isWellFormed(String token) {
+        return !idOf(token).isEmpty();
     }
 
     /** Hides whatever in a text may be a token or the cluster's secret. An issued token keeps its id. */

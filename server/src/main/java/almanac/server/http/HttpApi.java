@@ -212,7 +212,8 @@ public final class HttpApi {
         // Once its client is gone, what a paused request has read is charged to nobody, so the check must not keep it.
         CompletableFuture<Grant> checked = new CompletableFuture<>();
         exchange.request.response().closeHandler(_ -> checked.completeExceptionally(StreamedBody.cut()));
-        capacity.run(() -> engine.tokens().authenticate(token))
+        boolean looksUp = entry != null && LookupRoutes.include(entry.route());
+ capacity.run(() -> looksUp ? engine.elders().authenticate(token) : engine.tokens().authenticate(token))
                 .whenComplete((_, _) -> checking.close())
                 .thenApply(checked::complete)
                 .exceptionally(checked::completeExceptionally);

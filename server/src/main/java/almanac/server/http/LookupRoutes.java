@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import java.util.regex.Pattern;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.Engine;
@@ -19,12 +20,18 @@ import java.util.function.Supplier;
 
 /** Lookups. One that this node's copy can answer at once never leaves the event loop. */
 final class LookupRoutes {
+ private static final Pattern PATHS = Pattern.compile(".*/(lookup|row|rows/\\{key})");
+
     private static final List<String> FIELDS = List.of("keys", "min_version", "wait_ms");
     private static final List<String> BATCH_FIELDS = List.of("lookups", "wait_ms");
     private final Engine engine;
 
     LookupRoutes(Engine engine) {
         this.engine = engine;
+    }
+
+    static boolean include(Route route) {
+        return route.isRead() && route.place() == Route.Place.HERE && PATHS.matcher(route.path()).matches();
     }
 
     List<Route> routes() {

@@ -261,7 +261,7 @@ final class Session {
         }
         Charge charge = engine.budget().charge(Budget.STRANGERS, CHECK_BYTES);
         CompletableFuture<BooleanSupplier> checked = engine.run(
-                        () -> engine.tokens().authenticate(token))
+                        () -> engine.elders().authenticate(token))
                 .thenApply(found -> () -> {
                     grant = found;
                     reply.run();

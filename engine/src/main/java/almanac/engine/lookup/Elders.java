@@ -1,0 +1,176 @@
+package almanac.engine.lookup;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Whereabouts;
+import almanac.engine.cluster.Call;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.task.Hedged;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Revocations;
+import almanac.engine.tenant.Tenant;
+import almanac.engine.tenant.Tokens;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a node forward lookups that has started while the pointer service or the store is down, and so has no map. It asks the
+ * nodes that lived on whose a token is and where a table is, and answers nothing from its own disk. Tasks only.
+ */
+public final class Elders {
+    /** A start that is merely slow needs none of this. */
+    private static final long PATIENCE_MILLIS = 2000;
+
+    private static final long HEAD_START_MILLIS = 100;
+    private static final long ANSWER_MILLIS = 500;
+    private static final long REMEMBERED_MILLIS = 1000;
+    private static final int MOST_REMEMBERED = 10_000;
+
+    @JsonTypeName("vouch")
+    record Vouch(String token) implements Call<Vouched> {
+        @Override
+        public Class<Vouched> replyType() {
+            return Vouched.class;
+        }
+    }
+
+    record Vouched(Grant grant, long revision, long tenantGeneration) {}
+
+    /** Without a table, it only asks whether the node has a map. */
+    @JsonTypeName("locate")
+    record Locate(@Nullable TableName table, long minVersion) implements Call<Located> {
+        @Override
+        public Class<Located> replyType() {
+            return Located.class;
+        }
+    }
+
+    record Located(Whereabouts whereabouts, long tenantGeneration) {}
+
+    private final Node node;
+    private final Catalog catalog;
+    private final Tokens tokens;
+    private final Revocations revocations;
+    private final Losses losses;
+    private final long startMillis;
+    private final Map<Call<?>, CompletableFuture<?>> remembered = new HashMap<>();
+
+    /** The first that a token was vouched for, so that none reads the tables of a later tenant with the same name. */
+    private final Map<String, Long> tenantGenerations = new HashMap<>();
+
+    public Elders(Node node, Tokens tokens, Revocations revocations) {
+        this.node = node;
+        this.catalog = node.catalog();
+        this.tokens = tokens;
+        this.revocations = revocations;
+        this.losses = new Losses(catalog);
+        this.startMillis = node.nowMillis();
+    }
+
+    public void start() {
+        node.calls().answer(Vouch.class, this::vouch);
+        node.calls().answer(Locate.class, this::locate);
+        node.scheduler().start("forget what others said", () -> {
+            while (!catalog.hasSynced()) {
+                node.scheduler().sleep(REMEMBERED_MILLIS);
+                remembered.clear();
+            }
+            tenantGenerations.clear();
+        });
+    }
+
+    /** Whether this node has no map, and others have. */
+    public boolean standIn() {
+        return isStranded() && ask(new Locate(null, 0), wholeMaps("")) != null;
+    }
+
+    /** As {@link Tokens#authenticate}, for a caller that only looks keys up. */
+    public Grant authenticate(String token) {
+        Vouched vouched = isStranded() && Tokens.isWellFormed(token)
+                ? ask(
+                        new Vouch(token),
+                        Stream.concat(wholeMaps("").stream(), node.members().with(Role.SERVE).stream())
+                                .distinct()
+                                .toList())
+                : null;
+        if (vouched == null || !isStranded()) {
+            return tokens.authenticate(token);
+        }
+        revocations.followFrom(vouched.revision());
+        if (vouched.grant().tenant() instanceof String tenant) {
+            tenantGenerations.putIfAbsent(tenant, vouched.tenantGeneration());
+        }
+        tokens.requireStillHolds(vouched.grant());
+        return vouched.grant();
+    }
+
+    /** Null if this node has a map, or no other can say. */
+    @Nullable
+    Located find(TableName table, long minVersion) {
+        Located located = isStranded() ? ask(new Locate(table, minVersion), wholeMaps(table.toString())) : null;
+        return located == null || !isStranded()
+                ? null
+                : new Located(
+                        located.whereabouts(),
+                        tenantGenerations.getOrDefault(table.tenant(), located.tenantGeneration()));
+    }
+
+    private boolean isStranded() {
+        return !catalog.hasSynced() && node.nowMillis() - startMillis > PATIENCE_MILLIS;
+    }
+
+    private List<String> wholeMaps(String table) {
+        return node.members().withWholeMap(table);
+    }
+
+    private <R> @Nullable R ask(Call<R> call, List<String> nodes) {
+        if (remembered.size() >= MOST_REMEMBERED) {
+            remembered.clear();
+        }
+        CompletableFuture<?> reply = remembered.computeIfAbsent(
+                call,
+                _ -> Hedged.first(
+                        node.scheduler(),
+                        nodes,
+                        HEAD_START_MILLIS,
+                        other -> node.calls().send(other, call, ANSWER_MILLIS),
+                        Elders::isVerdict));
+        return node.scheduler().awaitDone(reply, 2 * ANSWER_MILLIS)
+                        && (!reply.isCompletedExceptionally() || isVerdict(reply.exceptionNow()))
+                ? call.replyType().cast(node.await(reply))
+                : null;
+    }
+
+    private static boolean isVerdict(Throwable failure) {
+        return failure instanceof AlmanacException e && e.code() == ErrorCode.VERSION_EXPIRED;
+    }
+
+    private Vouched vouch(Vouch asked) {
+        Grant grant = catalog.hasSynced() ? tokens.recognize(asked.token()) : null;
+        if (grant == null || grant.access() == Grant.Access.ADMIN) {
+            throw ErrorCode.UNAVAILABLE.because("This node can't vouch for the token.");
+        }
+        return new Vouched(
+                grant, catalog.revision(), grant.tenant() == null ? 0 : Tenant.generation(catalog, grant.tenant()));
+    }
+
+    private Located locate(Locate asked) {
+        if (!catalog.hasSynced() || !catalog.isWhole()) {
+            throw ErrorCode.UNAVAILABLE.because("This node has no whole map.");
+        }
+        TableName table = asked.table();
+        if (table == null) {
+            return new Located(Whereabouts.NOWHERE, 0);
+        }
+        losses.refuse(table, asked.minVersion());
+        return new Located(node.directory().find(table), Tenant.generation(catalog, table.tenant()));
+    }
+}
