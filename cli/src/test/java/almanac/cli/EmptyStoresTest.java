@@ -1,6 +1,5 @@
 package almanac.cli;
 
-import almanac.server.backup.Target;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import almanac.client.Table;
 import almanac.engine.core.Role;
 import almanac.server.backup.Backup;
 import almanac.server.backup.Tally;
+import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;

@@ -86,7 +86,9 @@ class FollowingBackupTest {
         Files.delete(single);
         assertRecovers(Map.of(), "saved", rows);
 
-        List<Path> steps = files().filter(file -> file.toString().endsWith(".step")).sorted().toList();
+        List<Path> steps = files().filter(file -> file.toString().endsWith(".step"))
+                .sorted()
+                .toList();
         Files.delete(steps.get(steps.size() - 2));
         assertThat(almanac.run("backup saved --verify").expect(Exit.FAILED).err())
                 .contains("rests on a file that is missing");

@@ -1,6 +1,6 @@
 package almanac.cli;
 
-import almanac.server.backup.Target;
+import almanac.server.disk.ProofFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.Folders;
@@ -12,6 +12,7 @@ import almanac.engine.core.Role;
 import almanac.engine.members.Requests;
 import almanac.server.backup.Backup;
 import almanac.server.backup.Tally;
+import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
@@ -77,6 +78,8 @@ class StoreRemovalTest {
         uploadWithoutTheFirst();
         beginRemoval();
         cluster.kill("store-4");
+        // After a reboot it can't tell whether its disk is old.
+        ProofFolder.of("store-1", cluster.config().folderOf(cluster.config().node("store-1"))).forget();
         cluster.launch("store-1");
         Installation.await(
                 "the status names the cure",
@@ -105,7 +108,8 @@ class StoreRemovalTest {
         ClusterConfig config = cluster.config();
         ClusterConfig stale = new ClusterConfig(config.folder(), config.nodes().subList(0, 2), config.settings());
 
-        Backup.Result backup = Backup.take(stale, Target.of(almanac.home().resolve("saved")), OptionalInt.empty(), new Tally());
+        Backup.Result backup =
+                Backup.take(stale, Target.of(almanac.home().resolve("saved")), OptionalInt.empty(), new Tally());
 
         assertThat(backup.damaged()).isEmpty();
         assertThat(backup.tables()).isEqualTo(TABLES);
@@ -129,7 +133,11 @@ class StoreRemovalTest {
         assertThat(LocalCluster.open(cluster.config().folder()).config().with(Role.STORE))
                 .hasSize(3);
         // A backup reads from the store, and not from a node's cache.
-        assertThat(Backup.take(cluster.config(), Target.of(almanac.home().resolve("saved")), OptionalInt.empty(), new Tally())
+        assertThat(Backup.take(
+                                cluster.config(),
+                                Target.of(almanac.home().resolve("saved")),
+                                OptionalInt.empty(),
+                                new Tally())
                         .damaged())
                 .isEmpty();
         for (int table = 0; table < TABLES; table++) {

@@ -1,6 +1,5 @@
 package almanac.engine;
 
-import almanac.engine.lookup.Elders;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.ShardComparison;
@@ -18,6 +17,7 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.history.Reads;
+import almanac.engine.lookup.Elders;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.maintain.Folds;
 import almanac.engine.maintain.LastReads;
@@ -71,7 +71,7 @@ public final class Engine {
     private final Tables tables;
     private final Reads reads;
     private final Lookups lookups;
- private final Elders elders;
+    private final Elders elders;
     private final Compactor compactor;
     private final Folds folds;
     private final LastReads lastReads;
@@ -126,7 +126,7 @@ public final class Engine {
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         elders = new Elders(node, tokens, revocations);
- lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
+        lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);
@@ -167,7 +167,7 @@ public final class Engine {
             node.catalog().start();
             revocations.start();
             lookups.start();
- elders.start();
+            elders.start();
             compactor.start();
             if (committer != null) {
                 committer.start();
@@ -296,10 +296,10 @@ public final class Engine {
     }
 
     public Elders elders() {
- return elders;
- }
+        return elders;
+    }
 
- public Lookups lookups() {
+    public Lookups lookups() {
         return lookups;
     }
 

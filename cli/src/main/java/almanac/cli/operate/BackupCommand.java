@@ -1,8 +1,5 @@
 package almanac.cli.operate;
 
-import almanac.engine.core.AlmanacException;
-import almanac.server.backup.Follower;
-import almanac.server.backup.Target;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
@@ -10,11 +7,13 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.Text;
+import almanac.engine.core.AlmanacException;
 import almanac.server.backup.Backup;
+import almanac.server.backup.Follower;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
+import almanac.server.backup.Target;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,11 @@ import picocli.CommandLine.Parameters;
             "It holds every table's rows and idempotency outcomes, the tenants and hashes of their tokens, but no history, no"
                     + " open upload and no secret. Large files that the folder has already are not copied again."
         },
-        footer = {"  almanac backup /mnt/backups --dir prod --keep 7", "  almanac backup s3://backups/prod --dir prod --follow", "  almanac backup /mnt/backups --verify"})
+        footer = {
+            "  almanac backup /mnt/backups --dir prod --keep 7",
+            "  almanac backup s3://backups/prod --dir prod --follow",
+            "  almanac backup /mnt/backups --verify"
+        })
 public final class BackupCommand implements Callable<Integer> {
     private static final int HOURS = 24;
 
@@ -55,7 +58,7 @@ public final class BackupCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "Afterwards, delete all but this cluster's newest N backups there, and its newest N that lack no damaged table. Other clusters' stay."
- + " With --follow, keep the newest point and one from each of the last N hours (24).")
+                            + " With --follow, keep the newest point and one from each of the last N hours (24).")
     @Nullable
     Integer keep;
 
@@ -83,7 +86,8 @@ public final class BackupCommand implements Callable<Integer> {
                 return Exit.OK.code();
             }
             if (follow) {
-                Follower.follow(folder.running().config(), backups, keep == null ? HOURS : keep, new Tally(), new News());
+                Follower.follow(
+                        folder.running().config(), backups, keep == null ? HOURS : keep, new Tally(), new News());
             }
             return take(backups).code();
         }
@@ -101,7 +105,10 @@ public final class BackupCommand implements Callable<Integer> {
         @Override
         public void lacks(List<String> damaged) {
             remarkOnDamage(output, damaged);
-            output.remark(damaged.isEmpty() ? "The backup has every table again." : "Until those are replaced or dropped, no earlier point is deleted.");
+            output.remark(
+                    damaged.isEmpty()
+                            ? "The backup has every table again."
+                            : "Until those are replaced or dropped, no earlier point is deleted.");
         }
 
         @Override
@@ -131,10 +138,7 @@ public final class BackupCommand implements Callable<Integer> {
         Backup.Result backup;
         try (Progress _ = showing("Backing up", tally)) {
             backup = Backup.take(
-                    cluster.config(),
-                    backups,
-                    keep == null ? OptionalInt.empty() : OptionalInt.of(keep),
-                    tally);
+                    cluster.config(), backups, keep == null ? OptionalInt.empty() : OptionalInt.of(keep), tally);
         }
         report(backup);
         if (backup.damaged().isEmpty()) {
@@ -180,7 +184,7 @@ public final class BackupCommand implements Callable<Integer> {
                                     .map(file -> file.substring(file.lastIndexOf('/') + 1))
                                     .collect(Collectors.joining(", "))
                             + ". Delete by name any that you are done with. The next --keep then deletes their objects.");
- }
+        }
     }
 
     static void remarkOnDamage(Output output, List<String> damaged) {

@@ -1,10 +1,10 @@
 package almanac.cli.operate;
 
-import java.util.HashMap;
 import almanac.cli.terminal.Arguments;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.server.backup.Target;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -12,18 +12,13 @@ import picocli.CommandLine.TypeConversionException;
 
 /** How to reach backups that are in a bucket. */
 final class BucketOptions {
-    @Option(
-            names = "--s3-region",
-            paramLabel = "REGION",
-            
-            description = "The bucket's region. By default AWS_REGION.")
+    @Option(names = "--s3-region", paramLabel = "REGION", description = "The bucket's region. By default AWS_REGION.")
     @Nullable
     String region;
 
     @Option(
             names = "--s3-endpoint",
             paramLabel = "URL",
-            
             description = "The S3 server. By default AWS_ENDPOINT_URL, or else Amazon's in that region.")
     @Nullable
     String endpoint;
@@ -31,8 +26,9 @@ final class BucketOptions {
     @Option(
             names = "--s3-credentials",
             paramLabel = "FROM",
-            description = "`environment` for AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, which is the default, or `sdk`"
-                    + " for the AWS SDK's usual providers, such as a profile or a role.")
+            description =
+                    "`environment` for AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, which is the default, or `sdk`"
+                            + " for the AWS SDK's usual providers, such as a profile or a role.")
     String credentials = "environment";
 
     Target open(String target) {
@@ -46,7 +42,7 @@ final class BucketOptions {
     }
 
     private Map<String, String> settings() {
-        
+
         if (!credentials.matches("environment|sdk")) {
             throw new IllegalArgumentException("--s3-credentials must be environment or sdk");
         }

@@ -1,6 +1,5 @@
 package almanac.cli.operate;
 
-import almanac.server.backup.Target;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -12,6 +11,7 @@ import almanac.cli.terminal.Text;
 import almanac.engine.core.Role;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
+import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.KnownSettings;
@@ -46,7 +46,8 @@ import picocli.CommandLine.Parameters;
 public final class RecoverCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "BACKUP",
-            description = "A folder of backups or s3://bucket/prefix, meaning its newest, or one .backup or .step file there.")
+            description =
+                    "A folder of backups or s3://bucket/prefix, meaning its newest, or one .backup or .step file there.")
     String backup = "";
 
     @Mixin

@@ -3,12 +3,12 @@ package almanac.engine.lookup;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Whereabouts;
 import almanac.engine.cluster.Call;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Hedged;
-import almanac.engine.core.AlmanacException;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Revocations;
 import almanac.engine.tenant.Tenant;
@@ -105,7 +105,8 @@ public final class Elders {
             return tokens.authenticate(token);
         }
         revocations.followFrom(vouched.revision());
-        if (vouched.grant().tenant() instanceof String tenant) {
+        String tenant = vouched.grant().tenant();
+ if (tenant != null) {
             tenantGenerations.putIfAbsent(tenant, vouched.tenantGeneration());
         }
         tokens.requireStillHolds(vouched.grant());

@@ -46,14 +46,14 @@ public final class Lookups {
     private final @Nullable Copies copies;
     private final Rates rates;
     private final Losses losses;
- private final Elders elders;
+    private final Elders elders;
     private final AbsentTables absent;
     private final @Nullable OwnCopies own;
     private final @Nullable OwnShards ownShards;
 
     /** {@code copies} is null on a node that doesn't serve. */
     public Lookups(Node node, @Nullable Copies copies, OpenRowSets sets, Rates rates, Budget budget, Elders elders) {
- this.elders = elders;
+        this.elders = elders;
         this.node = node;
         this.copies = copies;
         this.rates = rates;

@@ -52,7 +52,11 @@ final class OtherCopies {
     private volatile @Nullable KnownColumns known;
 
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
-        this(node, lookup, allowance, Tenant.generation(node.catalog(), lookup.table().tenant()));
+        this(
+                node,
+                lookup,
+                allowance,
+                Tenant.generation(node.catalog(), lookup.table().tenant()));
     }
 
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration) {

@@ -45,9 +45,9 @@ public final class Revocations {
     private final Set<String> heard = new ConcurrentSkipListSet<>();
 
     /** Before the first barrier, the least revision at which another node has vouched for a token. */
- private long vouchedRevision = Long.MAX_VALUE;
+    private long vouchedRevision = Long.MAX_VALUE;
 
- private int turn;
+    private int turn;
 
     public Revocations(Scheduler scheduler, Catalog catalog, Members members, Calls calls) {
         this.scheduler = scheduler;
@@ -87,7 +87,8 @@ public final class Revocations {
     }
 
     private CompletableFuture<Void> compareWith(List<String> nodes) {
-        CompareRevoked mine = new CompareRevoked(catalog.hasSynced() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
+        CompareRevoked mine =
+                new CompareRevoked(catalog.hasSynced() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
                         .thenAccept(theirs -> heard.addAll(theirs.tokens()))

@@ -12,7 +12,7 @@ import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
-import almanac.format.view.Keys;
+import almanac.format.cells.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +55,8 @@ class StrandedNodesTest {
             scene.reconnect(stranded);
             scene.network.cut(stranded.id, Network.POINTER);
 
-            scene.cluster.within(2000, "it hears of it", () -> !stranded.engine.tokens().stillHolds(grant));
+            scene.cluster.within(
+                    2000, "it hears of it", () -> !stranded.engine.tokens().stillHolds(grant));
             assertThat(stranded.engine.isReady()).isFalse();
         });
     }

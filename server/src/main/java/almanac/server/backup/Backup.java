@@ -1,63 +1,18 @@
 package almanac.server.backup;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Gatherers.mapConcurrent;
-
-import almanac.engine.catalog.Claims;
-import almanac.engine.catalog.Draining;
-import almanac.engine.catalog.Erasure;
-import almanac.engine.catalog.Family;
-import almanac.engine.catalog.Hold;
-import almanac.engine.catalog.Horizon;
-import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.LastBackup;
-import almanac.engine.catalog.Membership;
-import almanac.engine.catalog.Placement;
-import almanac.engine.catalog.Pointer;
-import almanac.engine.catalog.Recovered;
-import almanac.engine.catalog.Restarting;
-import almanac.engine.clean.Sweep;
-import almanac.engine.port.ObjectStore;
-import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Upload;
-import almanac.engine.storage.Damage;
-import almanac.engine.storage.ObjectNames;
-import almanac.engine.storage.StoredFiles;
-import almanac.engine.tenant.Crowding;
-import almanac.engine.tenant.Room;
-import almanac.format.bytes.Address;
-import almanac.format.keyed.FileRef;
-import almanac.format.snapshot.Base;
-import almanac.format.snapshot.Snapshot;
 import almanac.server.config.ClusterConfig;
-import almanac.server.disk.Disk;
-import almanac.server.identity.FolderTag;
-import almanac.server.identity.StoreRun;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
-import almanac.server.node.Patiently;
-import almanac.server.pointer.Runs;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** Copies a running cluster as it was at one revision of the map, while it holds back the cleaner. */
 public final class Backup {

@@ -1,8 +1,5 @@
 package almanac.server.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
-import java.io.InputStream;
 import almanac.engine.core.Cbor;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.CorruptFileException;
@@ -15,7 +12,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -49,8 +49,9 @@ final class BackupFile {
             Lineage lineage,
             Map<String, String> settings,
             Map<String, byte[]> records,
-            List<String> damaged, @Nullable Step step) {
- /** A backup of release 0.1.0 has no such list. */
+            List<String> damaged,
+            @Nullable Step step) {
+        /** A backup of release 0.1.0 has no such list. */
         Header {
             damaged = Objects.requireNonNullElse(damaged, List.of());
         }
@@ -61,7 +62,8 @@ final class BackupFile {
         }
 
         Header asFull(Map<String, byte[]> allRecords) {
-            return new Header(revision, wallMillis, highestVersion, allTables(), lineage, settings, allRecords, damaged, null);
+            return new Header(
+                    revision, wallMillis, highestVersion, allTables(), lineage, settings, allRecords, damaged, null);
         }
 
         Map<String, Tenant> tenants() {
@@ -81,8 +83,6 @@ final class BackupFile {
     private record AdminToken(String adminToken) {}
 
     private BackupFile() {}
-
-    
 
     static final class Writer implements Closeable {
         private final DataOutputStream out;
@@ -120,7 +120,7 @@ final class BackupFile {
         private final Header header;
 
         /** It closes the stream. {@code file} is for messages. */
- Reader(String file, InputStream bytes) throws IOException {
+        Reader(String file, InputStream bytes) throws IOException {
             this.file = file;
             this.in = new DataInputStream(new BufferedInputStream(bytes, 1 << 16));
             try {
@@ -136,17 +136,17 @@ final class BackupFile {
         }
 
         String location() {
- return file;
- }
+            return file;
+        }
 
- /** Can be read once. */
+        /** Can be read once. */
         Stream<SavedTable> tables() {
             return LongStream.range(0, header.tables()).mapToObj(_ -> SavedTable.decode(frame()));
         }
 
         private Header readHeader() throws IOException {
             ByteBuffer start = ByteBuffer.wrap(in.readNBytes(Long.BYTES + Integer.BYTES));
- if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
+            if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
                 throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
             }
             int format = start.getInt();

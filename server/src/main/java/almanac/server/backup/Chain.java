@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -33,7 +34,9 @@ final class Chain {
             Map.Entry<String, byte[]> old = olds.hasNext() ? olds.next() : null;
             for (Map.Entry<String, byte[]> record : now.entrySet()) {
                 byte[] was = null;
-                for (; old != null && old.getKey().compareTo(record.getKey()) <= 0; old = olds.hasNext() ? olds.next() : null) {
+                for (;
+                        old != null && old.getKey().compareTo(record.getKey()) <= 0;
+                        old = olds.hasNext() ? olds.next() : null) {
                     if (old.getKey().equals(record.getKey())) {
                         was = old.getValue();
                     } else {
@@ -62,7 +65,7 @@ final class Chain {
     private Link newest;
     private Contents contents;
     private BackupFile.Header header;
-    private SortedMap<String, byte[]> lasting = new TreeMap<>();
+    private final NavigableMap<String, byte[]> lasting = new TreeMap<>();
     private long writtenBytes;
     private long lastPurge;
 
@@ -188,7 +191,8 @@ final class Chain {
         contents = next.contents();
         header = next.copied().header();
         lasting.putAll(header.records());
-        if (header.step() instanceof BackupFile.Step step) {
+        BackupFile.Step step = header.step();
+ if (step != null) {
             step.removedRecords().forEach(lasting::remove);
             step.removedTables().forEach(smallFiles::remove);
         }

@@ -14,48 +14,21 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Restarting;
 import almanac.engine.clean.Sweep;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Upload;
-import almanac.engine.storage.Damage;
-import almanac.engine.storage.ObjectNames;
-import almanac.engine.storage.StoredFiles;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Room;
-import almanac.format.bytes.Address;
-import almanac.format.keyed.FileRef;
-import almanac.format.snapshot.Base;
-import almanac.format.snapshot.Snapshot;
 import almanac.server.config.ClusterConfig;
-import almanac.server.disk.Disk;
 import almanac.server.identity.FolderTag;
 import almanac.server.identity.StoreRun;
-import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
-import almanac.server.node.Patiently;
 import almanac.server.pointer.Runs;
-import almanac.server.s3.ObjectStores;
-import almanac.server.store.ClosableObjectStore;
-import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.Collection;
 
 /** What a backup takes from a cluster's map. */
 record Contents(ClusterConfig cluster, OperatorMap.Records map) {
@@ -81,7 +54,6 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             Identity.FAMILY,
             Lineage.ORIGIN,
             Recovered.FAMILY);
-
 
     Lineage lineage() {
         return Lineage.of(

@@ -132,12 +132,18 @@ final class Copier {
                     .gather(mapConcurrent(
                             TABLES_AT_ONCE,
                             table -> unlessDamaged(
-                                    order, damaged, table.getKey(), () -> read(order, table.getKey(), table.getValue()))))
+                                    order,
+                                    damaged,
+                                    table.getKey(),
+                                    () -> read(order, table.getKey(), table.getValue()))))
                     .flatMap(Optional::stream)
                     .forEach(read -> {
                         writer.add(read.table());
                         smallFiles.put(read.table().name(), read.smallFiles());
-                        read.table().objects().forEach(object -> objects.put(object, read.table().name()));
+                        read.table()
+                                .objects()
+                                .forEach(object ->
+                                        objects.put(object, read.table().name()));
                         tally.addTable();
                     });
         }

@@ -110,7 +110,7 @@ public final class Follower {
     }
 
     private Chain begin() throws IOException {
- upkeep.awaitIdle();
+        upkeep.awaitIdle();
         try (CleanerHold hold = new CleanerHold(map)) {
             Contents contents = new Contents(cluster, map.read());
             Copier.Copied copied = copier.copy(contents.all(contents.lineage(), hold));

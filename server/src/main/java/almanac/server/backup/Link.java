@@ -26,7 +26,8 @@ record Link(long wallMillis, String chain, long number, boolean isFull) {
     /** Within a chain. Of two that hold the same point, the full one is the later. */
     static final Comparator<Link> ORDER = Comparator.comparingLong(Link::number).thenComparing(Link::isFull);
 
-    private static final Pattern NAME = Pattern.compile("(" + STEPS + ")?([0-9T.]{19}Z)-([0-9a-f]{8})-([0-9]{1,18})\\..*");
+    private static final Pattern NAME =
+            Pattern.compile("(" + STEPS + ")?([0-9T.]{19}Z)-([0-9a-f]{8})-([0-9]{1,18})\\..*");
 
     /** Empty for any other file, such as a backup that was taken by itself. */
     static Optional<Link> named(String name) {

@@ -116,7 +116,9 @@ final class Moment implements Closeable {
         try (reader) {
             BackupFile.Header header = reader.header();
             BackupFile.Step step = header.step();
-            if (step == null || step.after() != last.revision() || !header.lineage().includes(last.lineage())) {
+            if (step == null
+                    || step.after() != last.revision()
+                    || !header.lineage().includes(last.lineage())) {
                 throw BackupFolder.damaged(reader.location());
             }
             records.putAll(header.records());

@@ -1,6 +1,5 @@
 package almanac.server.backup;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Placement;
@@ -65,7 +64,7 @@ public final class Recovery {
     private final String file;
     private final BackupFolder folder;
     /** Of a step, it has only the records that changed. */
- private final BackupFile.Header header;
+    private final BackupFile.Header header;
 
     private Recovery(BackupFolder folder, String file) throws IOException {
         this.file = file;
@@ -77,7 +76,8 @@ public final class Recovery {
     public static Recovery of(Target backup) throws IOException {
         List<Recovery> newest = newestIn(backup);
         if (newest.size() > 1) {
-            throw new BackupException(backup.folder().locate("") + " holds backups of several clusters, or of forks of one's history. Name"
+            throw new BackupException(backup.folder().locate("")
+                    + " holds backups of several clusters, or of forks of one's history. Name"
                     + " the file that you mean. The newest of each:"
                     + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
@@ -87,7 +87,8 @@ public final class Recovery {
     /** A backup's own file, or the newest of each cluster and fork in a folder. */
     public static List<Recovery> newestIn(Target backup) throws IOException {
         BackupFolder folder = backup.folder();
-        if (backup.file() instanceof String file) {
+        String file = backup.file();
+ if (file != null) {
             return List.of(new Recovery(folder, file));
         }
         Shelf shelf = Shelf.of(folder);
@@ -102,7 +103,8 @@ public final class Recovery {
                             + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
         if (newest.isEmpty()) {
-            throw new BackupException(folder.locate("") + " holds no complete backup. Name the folder that `almanac backup` wrote");
+            throw new BackupException(
+                    folder.locate("") + " holds no complete backup. Name the folder that `almanac backup` wrote");
         }
         return newest;
     }
@@ -111,7 +113,8 @@ public final class Recovery {
         Lineage lineage = header.lineage();
         String owner =
                 lineage.hasOwnerInDoubt() ? "of some cluster that release 0.1.0 recovered" : "line " + lineage.line();
-        return "%n  %s: %d tables, %s, revision %d".formatted(folder.locate(file), header.allTables(), owner, header.revision());
+        return "%n  %s: %d tables, %s, revision %d"
+                .formatted(folder.locate(file), header.allTables(), owner, header.revision());
     }
 
     /** The tables that the backup lacks, since the store had lost files of theirs. */
@@ -133,8 +136,11 @@ public final class Recovery {
                 tally.addTable();
             });
         }
-        objects.stream().gather(mapConcurrent(OBJECTS_AT_ONCE, object -> read(object).length)).forEach(tally::addBytes);
-        return new Result(folder.locate(file), header.wallMillis(), header.allTables(), header.highestVersion(), 0, false);
+        objects.stream()
+                .gather(mapConcurrent(OBJECTS_AT_ONCE, object -> read(object).length))
+                .forEach(tally::addBytes);
+        return new Result(
+                folder.locate(file), header.wallMillis(), header.allTables(), header.highestVersion(), 0, false);
     }
 
     /** Refuses a cluster that has had a map, as far as its folder here shows. */
@@ -168,7 +174,7 @@ public final class Recovery {
         requireNew(cluster);
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (CompressingStore store = ObjectStores.open(cluster, network);
- Moment moment = Moment.of(folder, file)) {
+                Moment moment = Moment.of(folder, file)) {
             begin(cluster, store, network);
             // An earlier attempt may have chosen a higher one, and its segments must count as old claims.
             long version = Math.max(leastVersion, Segments.firstUnused(store));
@@ -185,7 +191,12 @@ public final class Recovery {
             // If the mark came back, a second recovery could write over the cluster.
             Disk.sync(cluster.folder());
             return new Result(
-                    folder.locate(file), header.wallMillis(), header.allTables(), version, records.suspendedTokens(), hasNewAuthority);
+                    folder.locate(file),
+                    header.wallMillis(),
+                    header.allTables(),
+                    version,
+                    records.suspendedTokens(),
+                    hasNewAuthority);
         }
     }
 
@@ -211,25 +222,25 @@ public final class Recovery {
     }
 
     /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */
-    private long load(Moment moment, ObjectStore store, RecoveredRecords records, long version, Tally tally) throws IOException {
+    private long load(Moment moment, ObjectStore store, RecoveredRecords records, long version, Tally tally)
+            throws IOException {
         Segments segments = new Segments(store, version, tally);
         Map<Long, Label> labels = new HashMap<>();
         Set<FileRef> objects = new LinkedHashSet<>();
         moment.forEachTable(table -> {
-                objects.addAll(table.objects());
-                records.addTable(
-                        table.name(),
-                        place(table, version, segments),
-                        table.snapshot().version());
-                segments.endShare(
-                        PackShares.tagOf(table.name(), table.snapshot().seed()));
-                for (FileRef object : table.objects()) {
-                    if (object.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.RUN) {
-                        labels.put(stored.owner(), new Label(TableName.parse(table.name()), 0));
-                    }
+            objects.addAll(table.objects());
+            records.addTable(
+                    table.name(),
+                    place(table, version, segments),
+                    table.snapshot().version());
+            segments.endShare(PackShares.tagOf(table.name(), table.snapshot().seed()));
+            for (FileRef object : table.objects()) {
+                if (object.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.RUN) {
+                    labels.put(stored.owner(), new Label(TableName.parse(table.name()), 0));
                 }
-                tally.addTable();
-            });
+            }
+            tally.addTable();
+        });
         long revision = segments.save();
         labels.forEach((owner, label) ->
                 Patiently.await(() -> store.put(Label.nameOf(owner), Cbor.encode(label), ObjectStore.Lane.BULK)));

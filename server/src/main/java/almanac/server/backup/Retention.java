@@ -25,9 +25,10 @@ final class Retention {
     /** An hour in which nothing changed has the point that was then the newest. Hours that are yet to come all stay. */
     static Set<Link> kept(Collection<Link> all, Link newest, long nowMillis, int hours) {
         NavigableMap<Long, List<Link>> byHour = new TreeMap<>();
-        all.stream().sorted(BY_TIME).forEach(link -> byHour.computeIfAbsent(
-                        hourOf(link.wallMillis()), _ -> new ArrayList<>())
-                .add(link));
+        all.stream()
+                .sorted(BY_TIME)
+                .forEach(link -> byHour.computeIfAbsent(hourOf(link.wallMillis()), _ -> new ArrayList<>())
+                        .add(link));
         long first = hourOf(nowMillis) - hours + 1;
         Set<Link> kept = new HashSet<>(newest.madeOf(all));
         byHour.forEach((hour, links) -> {

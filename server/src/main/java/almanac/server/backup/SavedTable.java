@@ -1,7 +1,5 @@
 package almanac.server.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
@@ -10,7 +8,9 @@ import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table as a backup holds it: a snapshot without history. The files that lay in packs are inline, and those that were
@@ -57,7 +57,8 @@ record SavedTable(String name, Snapshot snapshot) {
             if (!(file.address() instanceof Address.Packed at) || at.pack() != 0) {
                 return file;
             }
-            if (at.offset() >= files.size() || !carried(files.get(at.offset()), at.offset()).equals(file)) {
+            if (at.offset() >= files.size()
+                    || !carried(files.get(at.offset()), at.offset()).equals(file)) {
                 throw BackupFolder.damaged("a step of " + name);
             }
             return files.get(at.offset());
@@ -70,7 +71,8 @@ record SavedTable(String name, Snapshot snapshot) {
 
     /** All but its base and its {@link #objects}, in a fixed order. */
     List<FileRef> smallFiles() {
-        return files().filter(file -> !(file.address() instanceof Address.Stored)).toList();
+        return files().filter(file -> !(file.address() instanceof Address.Stored))
+                .toList();
     }
 
     private Stream<FileRef> files() {

@@ -1,15 +1,14 @@
 package almanac.server.backup;
 
-import java.util.stream.Collectors;
-import java.util.function.BinaryOperator;
-import java.util.Map;
 import almanac.engine.tenant.Tenant;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The backups in a folder, which several clusters may share, by the history that they hold. Names and times order
@@ -59,7 +58,9 @@ record Shelf(List<Entry> entries, List<String> unreadable) {
         Map<String, Link> ends = BackupFolder.linksAmong(files).stream()
                 .collect(Collectors.toMap(Link::chain, link -> link, BinaryOperator.maxBy(Link.ORDER)));
         for (String file : files) {
-            if (Link.named(file).filter(link -> !link.isFull() && !ends.containsValue(link)).isPresent()) {
+            if (Link.named(file)
+                    .filter(link -> !link.isFull() && !ends.containsValue(link))
+                    .isPresent()) {
                 continue;
             }
             try {

@@ -86,7 +86,8 @@ final class Upkeep {
     private void beginIfDue(Chain chain) {
         Link newest = chain.newest();
         if (full == null || !full.link().chain().equals(newest.chain())) {
-            full = new Full(new Link(newest.wallMillis(), newest.chain(), 0, true), chain.writtenBytes(), chain.writtenBytes());
+            full = new Full(
+                    new Link(newest.wallMillis(), newest.chain(), 0, true), chain.writtenBytes(), chain.writtenBytes());
         }
         Full last = full;
         long nowMillis = System.currentTimeMillis();
@@ -139,7 +140,8 @@ final class Upkeep {
         Set<String> ownChains = new HashSet<>();
         Set<String> seen = new HashSet<>();
         for (Link link : links) {
-            if (seen.add(link.chain()) && folder.headerOf(link.name()).lineage().line().equals(line)) {
+            if (seen.add(link.chain())
+                    && folder.headerOf(link.name()).lineage().line().equals(line)) {
                 ownChains.add(link.chain());
             }
         }

@@ -63,9 +63,12 @@ public final class KnownSettings {
             new Setting("s3_region", TEXT, "None", "The bucket's region."),
             new Setting("s3_bucket", TEXT, "None", "The bucket, which must exist."),
             new Setting("s3_prefix", TEXT, "None", "This cluster's folder in a bucket that several use."),
-            new Setting("s3_credentials", new Values("environment or sdk", List.of("environment", "sdk")::contains), "environment",
- "With `sdk`, keys come from the AWS SDK's usual providers, such as a profile or a role, and are renewed."),
- new Setting("stall_seconds", number(1, 86_400), "60", "The longest pause in a request's body."),
+            new Setting(
+                    "s3_credentials",
+                    new Values("environment or sdk", List.of("environment", "sdk")::contains),
+                    "environment",
+                    "With `sdk`, keys come from the AWS SDK's usual providers, such as a profile or a role, and are renewed."),
+            new Setting("stall_seconds", number(1, 86_400), "60", "The longest pause in a request's body."),
             new Setting(
                     "stop_notice_seconds",
                     number(0, 3600),

@@ -213,7 +213,9 @@ public final class HttpApi {
         CompletableFuture<Grant> checked = new CompletableFuture<>();
         exchange.request.response().closeHandler(_ -> checked.completeExceptionally(StreamedBody.cut()));
         boolean looksUp = entry != null && LookupRoutes.include(entry.route());
- capacity.run(() -> looksUp ? engine.elders().authenticate(token) : engine.tokens().authenticate(token))
+        capacity.run(() -> looksUp
+                        ? engine.elders().authenticate(token)
+                        : engine.tokens().authenticate(token))
                 .whenComplete((_, _) -> checking.close())
                 .thenApply(checked::complete)
                 .exceptionally(checked::completeExceptionally);

@@ -36,7 +36,8 @@ public final class OperatorMap implements AutoCloseable {
         /** The records of a family, by name. */
         public <T> SortedMap<String, T> of(Family<T> family) {
             SortedMap<String, T> records = new TreeMap<>();
-            within(values, family).forEach((key, value) -> records.put(
+            within(values, family)
+                    .forEach((key, value) -> records.put(
                             key.substring(family.prefix().length()),
                             family.decoder().apply(value)));
             return records;

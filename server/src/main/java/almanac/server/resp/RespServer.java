@@ -46,7 +46,8 @@ public final class RespServer {
     public CompletableFuture<?> listenOnceLoaded(Vertx vertx, int loops, IdleConnections idle) {
         Scheduler scheduler = engine.node().scheduler();
         return engine.run(() -> {
-            while (!requireNonNull(engine.copies()).hasSettled() && !engine.elders().standIn()) {
+            while (!requireNonNull(engine.copies()).hasSettled()
+                    && !engine.elders().standIn()) {
                 scheduler.sleep(POLL_MILLIS);
             }
             while (!scheduler.troubles().attempt(BIND, () -> scheduler.await(listen(vertx, loops, idle)))) {

@@ -40,22 +40,26 @@ public final class Bucket implements Closeable {
 
     /** The files right inside a folder, which is empty or ends with a slash. Their names start with it. */
     public List<String> list(String folder) throws IOException {
-        return call(folder, () -> client
-                .listObjectsV2Paginator(list -> list.bucket(settings.bucket())
-                        .prefix(key(folder))
-                        .delimiter("/")
-                        .encodingType(EncodingType.URL))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(settings.prefix().length()))
-                .filter(name -> !name.equals(folder))
-                .toList());
+        return call(
+                folder,
+                () -> client
+                        .listObjectsV2Paginator(list -> list.bucket(settings.bucket())
+                                .prefix(key(folder))
+                                .delimiter("/")
+                                .encodingType(EncodingType.URL))
+                        .contents()
+                        .stream()
+                        .map(object -> object.key().substring(settings.prefix().length()))
+                        .filter(name -> !name.equals(folder))
+                        .toList());
     }
 
     public OptionalLong size(String name) throws IOException {
         try {
-            return OptionalLong.of(call(name, () -> client.headObject(
-                            head -> head.bucket(settings.bucket()).key(key(name))))
+            return OptionalLong.of(call(
+                            name,
+                            () -> client.headObject(
+                                    head -> head.bucket(settings.bucket()).key(key(name))))
                     .contentLength());
         } catch (NoSuchFileException _) {
             return OptionalLong.empty();
@@ -63,7 +67,9 @@ public final class Bucket implements Closeable {
     }
 
     public InputStream read(String name) throws IOException {
-        return call(name, () -> client.getObject(get -> get.bucket(settings.bucket()).key(key(name))));
+        return call(
+                name,
+                () -> client.getObject(get -> get.bucket(settings.bucket()).key(key(name))));
     }
 
     public void write(String name, Path content) throws IOException {
@@ -83,8 +89,10 @@ public final class Bucket implements Closeable {
                 .map(name -> ObjectIdentifier.builder().key(key(name)).build())
                 .gather(Gatherers.windowFixed(MOST_DELETED_AT_ONCE))
                 .toList()) {
-            List<S3Error> errors = call("", () -> client.deleteObjects(request -> request.bucket(settings.bucket())
-                            .delete(delete -> delete.objects(page).quiet(true))))
+            List<S3Error> errors = call(
+                            "",
+                            () -> client.deleteObjects(request -> request.bucket(settings.bucket())
+                                    .delete(delete -> delete.objects(page).quiet(true))))
                     .errors();
             if (!errors.isEmpty()) {
                 throw new IOException("S3 did not delete " + errors.getFirst().key() + ": "
@@ -112,7 +120,8 @@ public final class Bucket implements Closeable {
             throw new IOException("S3 answered %d %s for %s"
                     .formatted(e.statusCode(), e.awsErrorDetails().errorCode(), locate(name)));
         } catch (SdkException e) {
-            throw new IOException("no answer from " + settings.endpoint() + " for " + locate(name) + ": " + e.getMessage());
+            throw new IOException(
+                    "no answer from " + settings.endpoint() + " for " + locate(name) + ": " + e.getMessage());
         }
     }
 }

@@ -1,14 +1,14 @@
 package almanac.server.s3;
 
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -22,7 +22,8 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** All that says which bucket to use, and as whom. Unless {@code s3_credentials} says so, the SDK is left nothing to discover. */
-public record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentialsProvider credentials) {
+public record S3Settings(
+        URI endpoint, Region region, String bucket, String prefix, AwsCredentialsProvider credentials) {
     static S3Settings of(Map<String, String> settings, Map<String, String> environment) {
         String endpoint = required(settings, "s3_endpoint", "the settings in cluster.json");
         if (!endpoint.matches("https?://[^/@\\s]+/?")) {
@@ -44,7 +45,9 @@ public record S3Settings(URI endpoint, Region region, String bucket, String pref
                 bucket,
                 prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/",
                 "sdk".equals(settings.get("s3_credentials"))
-                        ? DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build()
+                        ? DefaultCredentialsProvider.builder()
+                                .asyncCredentialUpdateEnabled(true)
+                                .build()
                         : StaticCredentialsProvider.create(keysIn(environment)));
     }
 

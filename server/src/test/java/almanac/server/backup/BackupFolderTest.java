@@ -17,12 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupFolderTest {
     private BackupFolder folder;
- private Path path;
+    private Path path;
 
     @BeforeEach
     void create(@TempDir Path path) throws IOException {
         this.path = path;
- folder = new BackupFolder(new DiskVault(path));
+        folder = new BackupFolder(new DiskVault(path));
         folder.vault().lock().close();
     }
 
@@ -92,7 +92,8 @@ class BackupFolderTest {
         Path draft = folder.vault().draft();
         Lineage lineage = Lineage.withoutIdentity("admin", revision);
         new BackupFile.Writer(
-                        draft, new BackupFile.Header(revision, 0, 0, tables, lineage, Map.of(), records, List.of(), null))
+                        draft,
+                        new BackupFile.Header(revision, 0, 0, tables, lineage, Map.of(), records, List.of(), null))
                 .close();
         return draft;
     }

@@ -63,7 +63,8 @@ class OwnershipTest {
         Map<String, byte[]> records = Map.of("identity", Cbor.encode(identity), "tenant/acme", Cbor.encode(tenant));
         return new Ownership(
                 Lineage.of(identity, null, "admin", revision + 100),
-                new OperatorMap.Records(revision + 100, new TreeMap<>(records)), new BackupFolder(new DiskVault(folder)));
+                new OperatorMap.Records(revision + 100, new TreeMap<>(records)),
+                new BackupFolder(new DiskVault(folder)));
     }
 
     private Shelf.Entry backupAt(long revision) throws IOException {
@@ -76,8 +77,9 @@ class OwnershipTest {
                 Lineage.withoutIdentity("admin", revision),
                 Map.of(),
                 Map.of("tenant/acme", Cbor.encode(FIRST)),
-                List.of(), null);
- new BackupFile.Writer(file, header).close();
+                List.of(),
+                null);
+        new BackupFile.Writer(file, header).close();
         return Shelf.Entry.of(folder.relativize(file).toString(), header);
     }
 }

@@ -35,7 +35,9 @@ class RetentionTest {
                 assertThat(folder).allMatch(link -> !link.madeOf(folder).isEmpty());
                 for (long hour = Math.max(0, now / HOUR - hours + 1); hour <= now / HOUR; hour++) {
                     List<Long> current = currentIn(hour, ever);
-                    assertThat(folder).as("seed %d, hour %d", seed, hour).anyMatch(link -> current.contains(link.number()));
+                    assertThat(folder)
+                            .as("seed %d, hour %d", seed, hour)
+                            .anyMatch(link -> current.contains(link.number()));
                 }
             }
         }
@@ -64,7 +66,8 @@ class RetentionTest {
     }
 
     private static List<Long> currentIn(long hour, List<Link> ever) {
-        List<Link> within = ever.stream().filter(link -> link.wallMillis() / HOUR == hour).toList();
+        List<Link> within =
+                ever.stream().filter(link -> link.wallMillis() / HOUR == hour).toList();
         return within.isEmpty()
                 ? List.of(ever.stream()
                         .filter(link -> link.wallMillis() / HOUR < hour)

@@ -3,7 +3,6 @@ package almanac.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Identity;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,5 @@
 package almanac.server.s3;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static almanac.engine.port.ObjectStore.Lane.BULK;
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.streamed;
@@ -15,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.port.ObjectStore.Listed;
@@ -25,16 +18,22 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +43,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -80,18 +80,21 @@ class S3FailureTest {
         AtomicLong issued = new AtomicLong();
         server.createContext("/keys", exchange -> {
             byte[] keys = """
-                {"AccessKeyId": "issued-%d", "SecretAccessKey": "s", "Token": "t", "Expiration": "%s"}"""
-                    .formatted(issued.incrementAndGet(), Instant.now().plusSeconds(2))
+                {"AccessKeyId": "issued-%d", "SecretAccessKey": "s", "Token": "t", "Expiration": "%s"}""".formatted(issued.incrementAndGet(), Instant.now().plusSeconds(2))
                     .getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(200, keys.length);
             exchange.getResponseBody().write(keys);
             exchange.close();
         });
         Map<String, String> properties = Map.of(
-                "aws.disableEc2Metadata", "true",
-                "aws.containerCredentialsFullUri", settings.get("s3_endpoint") + "/keys",
-                "aws.sharedCredentialsFile", empty.resolve("none").toString(),
-                "aws.configFile", empty.resolve("none").toString());
+                "aws.disableEc2Metadata",
+                "true",
+                "aws.containerCredentialsFullUri",
+                settings.get("s3_endpoint") + "/keys",
+                "aws.sharedCredentialsFile",
+                empty.resolve("none").toString(),
+                "aws.configFile",
+                empty.resolve("none").toString());
         Map<String, String> withSdk = new HashMap<>(settings);
         withSdk.put("s3_credentials", "sdk");
         Set<String> used = ConcurrentHashMap.newKeySet();
@@ -99,7 +102,9 @@ class S3FailureTest {
         try (Bucket bucket = new Bucket(withSdk, Map.of())) {
             StoreCluster.await("a second key is used", () -> {
                 script.add(exchange -> {
-                    used.add(exchange.getRequestHeaders().getFirst("Authorization").replaceAll(".*=(issued-[0-9]+)/.*", "$1"));
+                    used.add(exchange.getRequestHeaders()
+                            .getFirst("Authorization")
+                            .replaceAll(".*=(issued-[0-9]+)/.*", "$1"));
                     exchange.sendResponseHeaders(200, -1);
                     exchange.close();
                 });
