@@ -71,7 +71,7 @@ class FollowingBackupTest {
         assertThat(folderBytes() - bytes).isBetween(1L, 4000L);
 
         admin.table("acme/purged").delete("key");
-        almanac.ok("purge acme/purged --dir lost --yes");
+        almanac.ok("table purge acme/purged --dir lost --yes");
         Installation.await("the purge reaches the backup", () -> !folderHolds("to-be-forgotten"));
 
         change();

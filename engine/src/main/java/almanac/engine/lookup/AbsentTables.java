@@ -31,7 +31,7 @@ final class AbsentTables {
     private static final long RETRY_MILLIS = 200;
     private static final long NEVER = Long.MAX_VALUE / 2;
     private static final int WAYS = 8;
-    static final Map<String, Object> STALE = Map.of("stale", true);
+    private static final Map<String, Object> STALE = Map.of("stale", true);
     private static final Map<String, Object> FRESH = Map.of("stale", false);
 
     private final Scheduler scheduler;

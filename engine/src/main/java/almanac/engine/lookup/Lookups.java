@@ -236,8 +236,9 @@ public final class Lookups {
         if (located == null) {
             return null;
         }
-        if (!located.whereabouts().exists() && lookup.minVersion() == 0) {
-            throw new AlmanacException(lookup.table().notFound(AbsentTables.STALE));
+        if (!located.whereabouts().exists()) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "This node has no map yet, and the others know of no " + lookup.table() + ". Ask another.");
         }
         List<String> holders = new ArrayList<>(located.whereabouts().holders());
         holders.remove(node.id());
