@@ -1,6 +1,5 @@
 package almanac.cli;
 
-import almanac.server.disk.ProofFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.Folders;
@@ -14,6 +13,7 @@ import almanac.server.backup.Backup;
 import almanac.server.backup.Tally;
 import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.ProofFolder;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
 import almanac.server.pointer.PointerService;
@@ -79,7 +79,8 @@ class StoreRemovalTest {
         beginRemoval();
         cluster.kill("store-4");
         // After a reboot it can't tell whether its disk is old.
-        ProofFolder.of("store-1", cluster.config().folderOf(cluster.config().node("store-1"))).forget();
+        ProofFolder.of("store-1", cluster.config().folderOf(cluster.config().node("store-1")))
+                .forget();
         cluster.launch("store-1");
         Installation.await(
                 "the status names the cure",

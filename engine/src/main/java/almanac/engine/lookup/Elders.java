@@ -106,7 +106,7 @@ public final class Elders {
         }
         revocations.followFrom(vouched.revision());
         String tenant = vouched.grant().tenant();
- if (tenant != null) {
+        if (tenant != null) {
             tenantGenerations.putIfAbsent(tenant, vouched.tenantGeneration());
         }
         tokens.requireStillHolds(vouched.grant());

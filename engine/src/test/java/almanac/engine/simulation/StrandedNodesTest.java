@@ -34,7 +34,6 @@ class StrandedNodesTest {
             assertThat(stranded.engine.isReady()).isFalse();
             TableName absent = new TableName(TABLE.tenant(), "absent");
             assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, stranded, absent, 0));
-            
         });
     }
 

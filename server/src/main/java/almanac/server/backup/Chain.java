@@ -192,7 +192,7 @@ final class Chain {
         header = next.copied().header();
         lasting.putAll(header.records());
         BackupFile.Step step = header.step();
- if (step != null) {
+        if (step != null) {
             step.removedRecords().forEach(lasting::remove);
             step.removedTables().forEach(smallFiles::remove);
         }

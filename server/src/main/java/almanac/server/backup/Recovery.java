@@ -88,7 +88,7 @@ public final class Recovery {
     public static List<Recovery> newestIn(Target backup) throws IOException {
         BackupFolder folder = backup.folder();
         String file = backup.file();
- if (file != null) {
+        if (file != null) {
             return List.of(new Recovery(folder, file));
         }
         Shelf shelf = Shelf.of(folder);

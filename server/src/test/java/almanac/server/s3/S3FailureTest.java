@@ -76,7 +76,8 @@ class S3FailureTest {
     /** Every provider before the stand-in is pointed at nothing, and the one after it is off. */
     @Test
     void keysFromTheSdksProvidersAreRenewed(@TempDir Path empty) throws IOException {
-        assumeTrue(System.getenv().keySet().stream().noneMatch(name -> name.matches("AWS_(ACCESS|SECRET|WEB|CONTAINER|PROFILE).*")));
+        assumeTrue(System.getenv().keySet().stream()
+                .noneMatch(name -> name.matches("AWS_(ACCESS|SECRET|WEB|CONTAINER|PROFILE).*")));
         AtomicLong issued = new AtomicLong();
         server.createContext("/keys", exchange -> {
             byte[] keys = """
