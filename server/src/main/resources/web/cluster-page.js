@@ -64,6 +64,8 @@ function nodeLine(node) {
   const trouble = node.background?.troubles[0];
   const work = [
     serve && `${count(serve.copies, "copy", "copies")}, lag ${duration(serve.lag_ms)}`,
+    serve?.cold_copies ? `${count(serve.cold_copies, "copy", "copies")} on disk` : undefined,
+    serve?.dormant_copies ? count(serve.dormant_copies, "dormant copy", "dormant copies") : undefined,
     commit && `${count(commit.compaction_debt_runs, "run")} to compact`,
     build && count(build.running_uploads, "upload"),
     store && `${count(store.repair_backlog ?? 0, "object")} to repair`,

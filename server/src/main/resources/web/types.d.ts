@@ -160,6 +160,8 @@ interface NodeStatus {
   free_bytes?: number;
   serve?: {
     copies: number;
+    cold_copies: number;
+    dormant_copies: number;
     lag_ms: number;
     workflows: { table: string; version: number; latest: number; step: string }[];
   };

@@ -156,8 +156,9 @@ final class CapacityBenchmark extends Benchmark {
                 run.deleteHotFile(0);
                 report.line(
                         "set-up",
-                        "%,d tables in %.1f s; %,.0f MB of them are mapped, in %,d MB of memory",
+                        "%,d tables with %,d rows in %.1f s; %,.0f MB of them are mapped, in %,d MB of memory",
                         tables,
+                        run.dataset.shape().otherRows() + data.rows,
                         secondsSince(startNanos),
                         run.metrics.of(Role.SERVE).most("almanac_mapped_bytes") / MEGABYTE,
                         megabytes);
@@ -228,6 +229,7 @@ final class CapacityBenchmark extends Benchmark {
             group.limitReads(folder, 0);
             Timings.Summary bare = BareDisk.time(folder);
             report.line("bare disk", "p50 %.2f, p99 %.2f ms", bare.p50(), bare.p99());
+            report.line("hot set", "%,d rows", hot.rows());
             report.figure("bare_disk_p99_ms", bare.p99());
             LoadOptions load = new LoadOptions(0);
             load.keys = 0;
@@ -238,7 +240,7 @@ final class CapacityBenchmark extends Benchmark {
                     lookUp(keys * HOT_LOOKUPS, hotTimes, () -> hot),
                     lookUp(keys * (1 - HOT_LOOKUPS), coldTimes, () -> cold));
             try {
-                time("warm-up", () -> Thread.sleep(TURNING_HOT));
+                time("warm_up", () -> Thread.sleep(TURNING_HOT));
                 long startNanos = System.nanoTime();
                 do {
                     for (Phase phase : phases) {

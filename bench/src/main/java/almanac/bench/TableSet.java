@@ -67,6 +67,10 @@ final class TableSet {
                 Arrays.stream(tables).filter(table -> !gone.contains(table)).toArray());
     }
 
+    long rows() {
+        return Arrays.stream(tables).mapToLong(dataset::rows).sum();
+    }
+
     long bytes() {
         return tables.length == 0 ? 0 : bytes[tables.length - 1];
     }

@@ -105,7 +105,7 @@ public final class Copies {
         calls.answer(Holdings.Ask.class, new Holdings(this)::answer);
         calls.answer(Capacity.Ask.class, _ -> capacity());
         reshares.start();
-        Traffic traffic = new Traffic(scheduler, copies.all());
+        Traffic traffic = new Traffic(scheduler, copies.all(), dormancy);
         calls.answer(Traffic.Ask.class, traffic::answer);
         calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start();

@@ -13,8 +13,10 @@ import almanac.format.bytes.CorruptFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class Dormancy {
     private static final long ROOM_MILLIS = 1000;
     private static final int BATCH_COPIES = 500;
     private static final int BATCH_BYTES = 2 << 20;
+    private static final int MOST_REMEMBERED_READS = 20_000;
     private static final int WAKES_AT_ONCE = 16;
 
     /** All that the heap has of a dormant copy. */
@@ -55,6 +58,7 @@ final class Dormancy {
     /** By the very strings that the mirror has. */
     private final Map<String, Sleeper> sleepers = new HashMap<>();
 
+    private final Set<TableName> readBeforeSleep = new LinkedHashSet<>();
     private int mostAwake = Integer.MAX_VALUE;
 
     /** The copies that were too large to sleep, or loading, at the last look. */
@@ -84,6 +88,13 @@ final class Dormancy {
 
     boolean has(TableName name) {
         return !sleepers.isEmpty() && sleepers.containsKey(name.toString());
+    }
+
+    /** The tables that fell asleep before {@link Traffic} could tell of their lookups. Each is given once. */
+    List<TableName> takeRead() {
+        List<TableName> read = List.copyOf(readBeforeSleep);
+        readBeforeSleep.clear();
+        return read;
     }
 
     /** Past so many, the least recently used sleep within seconds. */
@@ -188,6 +199,9 @@ final class Dormancy {
                         requireNonNull(copy.wanted).name(),
                         new Sleeper(
                                 idle.loaded().generation(), idle.loaded().view().version(), slots[index]));
+                if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
+                    readBeforeSleep.add(copy.name);
+                }
                 copies.forget(copy);
                 copy.wanted = null;
                 files.unload(copy);

@@ -1,6 +1,7 @@
 package almanac.engine.copy;
 
 import almanac.engine.storage.Residence.Place;
+import almanac.format.rows.IndexedRows;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -12,10 +13,18 @@ import java.util.Queue;
  *
  * @param hot how many were wholly in memory
  * @param cold how many were partly or wholly on the disk
+ * @param codecBytes of the heap, for reading their row files
  * @param largestIdle the largest that nobody has used for a minute, from the largest down
  */
-public record Tally(int hot, int cold, long cachedBytes, long heldBytes, long onDiskBytes, List<Idle> largestIdle) {
-    static final Tally NONE = new Tally(0, 0, 0, 0, 0, List.of());
+public record Tally(
+        int hot,
+        int cold,
+        long cachedBytes,
+        long heldBytes,
+        long onDiskBytes,
+        long codecBytes,
+        List<Idle> largestIdle) {
+    static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, List.of());
 
     private static final int LISTED = 10;
     private static final int IDLE_ROUNDS = 60;
@@ -31,6 +40,7 @@ public record Tally(int hot, int cold, long cachedBytes, long heldBytes, long on
     static Tally of(Collection<Copy> copies) {
         int hot = 0;
         int cold = 0;
+        long codecBytes = 0;
         long[] byPlace = new long[Place.values().length];
         Comparator<Idle> bySize = Comparator.comparingLong(Idle::bytes);
         Queue<Idle> largest = new PriorityQueue<>(bySize);
@@ -40,6 +50,8 @@ public record Tally(int hot, int cold, long cachedBytes, long heldBytes, long on
                 continue;
             }
             long bytes = loaded.heapBytes();
+            IndexedRows rows = loaded.view().rows();
+            codecBytes += rows == null ? 0 : rows.all().heapBytes();
             boolean isCold = false;
             for (Copy.Part part : loaded.parts()) {
                 Place place = part.files().place();
@@ -64,6 +76,7 @@ public record Tally(int hot, int cold, long cachedBytes, long heldBytes, long on
                 byPlace[Place.CACHED.ordinal()],
                 byPlace[Place.HELD.ordinal()],
                 byPlace[Place.ON_DISK.ordinal()],
+                codecBytes,
                 largest.stream().sorted(bySize.reversed()).toList());
     }
 }

@@ -38,9 +38,11 @@ public final class Traffic {
 
     private final Scheduler scheduler;
     private final Collection<Copy> copies;
+    private final Dormancy dormancy;
     private long sinceMillis;
 
-    Traffic(Scheduler scheduler, Collection<Copy> copies) {
+    Traffic(Scheduler scheduler, Collection<Copy> copies, Dormancy dormancy) {
+        this.dormancy = dormancy;
         this.scheduler = scheduler;
         this.copies = copies;
         this.sinceMillis = scheduler.monotonicMillis();
@@ -63,8 +65,8 @@ public final class Traffic {
     }
 
     Read answer(AskRead ask) {
+        List<TableName> read = new ArrayList<>(dormancy.takeRead());
         return scheduler.computed(() -> {
-            List<TableName> read = new ArrayList<>();
             for (Copy copy : copies) {
                 if (copy.wasRead) {
                     copy.wasRead = false;

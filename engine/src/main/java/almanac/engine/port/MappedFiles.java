@@ -24,15 +24,13 @@ public interface MappedFiles {
     }
 
     /**
-     * Maps the local copy of a file that is an object of its own, first downloading it unless one that passes its
-     * checksum is there. It takes as long as the download does. A file isn't opened again before its release.
+     * Maps the local copy of a file that is an object of its own, first downloading it unless a sound one is there. Of a file that an
+     * earlier process left, only the ends are checked, since each read checks its own bytes. If it is opened again, all of it is.
+     * It takes as long as the download does. A file isn't opened again before its release.
      */
     CompletableFuture<KeyedFile> open(FileRef file, Route route);
 
-    /**
-     * As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. Of a file that an
-     * earlier process left, only the end is checked, since each read checks its own bytes. If it is opened again, all of it is.
-     */
+    /** As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. */
     CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route);
 
     /**
@@ -45,7 +43,7 @@ public interface MappedFiles {
     CompletableFuture<MemorySegment> makeWith(
             List<String> partners, String name, long expectedBytes, Consumer<Output> content);
 
-    /** Maps what {@link #make} once wrote under that name. Fails, with nothing to release, unless it passes as for {@link #openRows}. */
+    /** Maps what {@link #make} once wrote under that name. Fails, with nothing to release, unless it passes as for {@link #open}. */
     CompletableFuture<MemorySegment> find(String name);
 
     /** As {@link #release(FileRef)}, for a file that was made or found. */

@@ -15,6 +15,9 @@ import java.util.Map;
  * them, and keeps one of each that it meets again, so that a table's few stay in the cache. One thread at a time.
  */
 public final class Codecs {
+    private static final int COLUMN_BYTES = 200;
+    private static final int FIELD_BYTES = 32;
+
     private final Map<ByteBuffer, Column> knownColumns = new HashMap<>();
     private final Map<List<Column>, Codec> knownCodecs = new HashMap<>();
 
@@ -30,6 +33,16 @@ public final class Codecs {
     public List<Codec> decode(Decoder in) {
         List<Column> columns = in.list(_ -> column(in.bytes()));
         return in.list(_ -> knownCodecs.computeIfAbsent(in.list(_ -> columns.get(in.count())), Codec::new));
+    }
+
+    /** About what all that it has read take of the heap. */
+    public long heapBytes() {
+        return knownColumns.keySet().stream()
+                        .mapToLong(stored -> COLUMN_BYTES + 2L * stored.remaining())
+                        .sum()
+                + knownCodecs.keySet().stream()
+                        .mapToLong(columns -> (long) FIELD_BYTES * columns.size())
+                        .sum();
     }
 
     private Column column(byte[] stored) {

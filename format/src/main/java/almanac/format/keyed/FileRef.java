@@ -85,6 +85,15 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
         require(bytes.byteSize() == length && trailer(bytes) == checksum);
     }
 
+    /** The same, and that a keyed file starts as this one. Every read of it is then checked as a read of this one. */
+    public void verifyEnds(MemorySegment bytes) {
+        verifyEnd(bytes);
+        if (!isRowFile()) {
+            FileLayout layout = new KeyedFile(bytes).layout();
+            require(layout.salt() == salt && layout.rows() == rows);
+        }
+    }
+
     private void verify(MemorySegment bytes, Function<MemorySegment, ByteBuffer> read) {
         verifyEnd(bytes);
         require(crc(bytes, read) == checksum);

@@ -26,7 +26,7 @@ public final class KeyedFile {
     /** The same bytes if they are a whole array, which is cheaper to read than a segment. */
     private final byte @Nullable [] array;
 
-    /** The caller has verified the checksum, which shows that this is the file that it means. */
+    /** The caller has verified the checksum or the salt, which shows that this is the file that it means. */
     public KeyedFile(MemorySegment bytes) {
         this(bytes, null);
     }

@@ -75,6 +75,10 @@ final class Catalog {
         return place(new Decoder(catalog), source);
     }
 
+    long codecHeapBytes() {
+        return codecs.heapBytes();
+    }
+
     private List<OpenFrame> place(Decoder in, Source source) {
         List<Codec> used = codecs.decode(in);
         List<OpenFrame> frames = new ArrayList<>();

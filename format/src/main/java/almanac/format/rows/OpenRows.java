@@ -24,6 +24,9 @@ import java.util.stream.LongStream;
  * frames' {@link Frame#unit units}.
  */
 public final class OpenRows {
+    private static final int FRAME_BYTES = 160;
+
+    private final long heapBytes;
     private final RowSet set;
     private final KeyHash hash;
     private final OpenFrame[] frames;
@@ -57,6 +60,7 @@ public final class OpenRows {
             throw new CorruptFileException("a row file was sorted by another table's hash");
         }
         frames = all.toArray(new OpenFrame[0]);
+        heapBytes = catalog.codecHeapBytes() + (long) FRAME_BYTES * frames.length;
         firstRows = sums(Frame::rows);
         firstPositions = sums(frame -> frame.rowBytes() / frame.unit());
         coarse = new int[4 * frames.length + 1];
@@ -64,6 +68,11 @@ public final class OpenRows {
         for (int entry = 1; entry < coarse.length; entry++) {
             coarse[entry] = frameFrom(coarse[entry - 1], Math.min(positions() - 1, (long) entry << coarseShift));
         }
+    }
+
+    /** About what its codecs and its frames take. */
+    public long heapBytes() {
+        return heapBytes;
     }
 
     public RowSet set() {

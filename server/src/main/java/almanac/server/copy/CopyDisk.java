@@ -150,6 +150,6 @@ final class CopyDisk {
     }
 
     private boolean takesHugePages(long fileBytes) {
-        return isInMemory() && fileBytes >= RamDisk.HUGE_PAGE_BYTES;
+        return isInMemory() && fileBytes >= AddressSpace.HUGE_PAGE_BYTES;
     }
 }

@@ -392,8 +392,8 @@ public final class CopyFolder implements MappedFiles {
     }
 
     private MemorySegment keptOrFetched(FileRef file, Path path, Route route, Offer offer) throws IOException {
-        boolean unread = inherited.remove(path) && file.isRowFile();
-        MemorySegment kept = mappings.mapIfSound(path, offer, !unread, unread ? file::verifyEnd : file::verifyMapped);
+        boolean unread = inherited.remove(path);
+        MemorySegment kept = mappings.mapIfSound(path, offer, !unread, unread ? file::verifyEnds : file::verifyMapped);
         return kept != null ? kept : fetch(file, path, route, transfer -> download(file, path, route, offer, transfer));
     }
 

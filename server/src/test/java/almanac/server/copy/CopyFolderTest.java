@@ -67,6 +67,20 @@ class CopyFolderTest {
     }
 
     @Test
+    void restartReadsOnlyTheEndsOfAKeyedFileAndFetchesOneThatStartsAsAnother() throws IOException {
+        restarted();
+        CopyFolder next = copies(NOBODY, 0);
+        assertThat(next.memory().cameLoaded(next.open(FILE, Route.STORE).join().bytes()))
+                .isFalse();
+
+        byte[] otherSalt = CONTENT.clone();
+        otherSalt[8]++;
+        Files.write(onlyFile(), otherSalt);
+        assertThat(copies(NOBODY, 0).open(FILE, Route.STORE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
+    }
+
+    @Test
     void mappingIsAdvisedAsRandom() throws IOException {
         CopyFolder copies = copies(NOBODY, 0);
         copies.open(FILE, Route.STORE).join();
