@@ -101,6 +101,10 @@ final class Records {
         return table == null ? 0 : key.startsWith(POINTERS) ? table.pointerGeneration : table.placementGeneration;
     }
 
+    int tableRecords() {
+        return tableRecords;
+    }
+
     int size() {
         return others.size() + tableRecords;
     }

@@ -99,7 +99,7 @@ final class Dormancy {
 
     /** Past so many, the least recently used sleep within seconds. */
     void keepAwake(int most) {
-        mostAwake = most;
+        mostAwake = Math.max(0, most);
         changed.raise();
     }
 
@@ -140,7 +140,7 @@ final class Dormancy {
     }
 
     private int excess() {
-        return copies.all().size() - sleepless - mostAwake;
+        return copies.all().size() - Math.max(sleepless, mostAwake);
     }
 
     /** The longest idle first. On another thread. */

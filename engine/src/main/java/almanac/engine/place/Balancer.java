@@ -44,6 +44,9 @@ public final class Balancer {
     /** Planning goes over every table. Their sizes drift slowly, so for those alone it is done only once in so many rounds. */
     private static final int MOST_SKIPPED_ROUNDS = 11;
 
+    /** With many tables it is done less often, so that it takes the same share of a core. */
+    private static final int TABLES_PER_SKIPPED_ROUND = 5000;
+
     /** What a plan depends on, but for the tables' sizes. */
     private record Grounds(
             long placements,
@@ -115,7 +118,9 @@ public final class Balancer {
                                         : List.of()))
                         .toList(),
                 traffic);
-        if (grounds.equals(settledOn) && skippedRounds++ < MOST_SKIPPED_ROUNDS) {
+        int mostSkipped =
+                Math.max(MOST_SKIPPED_ROUNDS, node.catalog().placements().count() / TABLES_PER_SKIPPED_ROUND);
+        if (grounds.equals(settledOn) && skippedRounds++ < mostSkipped) {
             return;
         }
         skippedRounds = 0;

@@ -21,6 +21,10 @@ public final class Crowding {
     private static final int RECORD_BYTES = 750;
 
     private static final int COPY_BYTES = 1900;
+
+    /** A table's pointer or placement on a node that follows only its share, with half of a dormant copy. */
+    private static final int SHARED_RECORD_BYTES = 250;
+
     private static final long CHECK_MILLIS = 250;
     private static final String WORK = "hold the records and copies of more tables";
 
@@ -54,7 +58,13 @@ public final class Crowding {
     /** What the map's records, but for the node's own mark, and so many copies take of its heap. Tasks only. */
     public static long heldBytes(Node node, int copies) {
         long records = node.catalog().size() - (isFull(node, node.id()) ? 1L : 0L);
-        return RECORD_BYTES * records + (long) COPY_BYTES * copies;
+        long light = node.catalog().isWhole() ? 0 : node.catalog().tableRecords();
+        return RECORD_BYTES * (records - light) + SHARED_RECORD_BYTES * light + (long) COPY_BYTES * copies;
+    }
+
+    /** So many bytes of the heap take as much room as so many copies that are awake. */
+    public static int asCopies(long bytes) {
+        return Math.toIntExact(bytes / COPY_BYTES);
     }
 
     /** How many copies may be awake beside the map's records, with slack before the node is full. Tasks only. */

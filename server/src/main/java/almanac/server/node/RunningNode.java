@@ -217,11 +217,16 @@ public final class RunningNode implements AutoCloseable {
             Optional.ofNullable(storeService).ifPresent(service -> service.setSlow(slow));
         });
         Copies copies = engine.copies();
-        IntSupplier copyCount = copies == null ? () -> 0 : () -> copies.count() - copies.dormantCount();
+        IntSupplier copyCount = copies == null
+                ? () -> 0
+                : () -> copies.count()
+                        - copies.dormantCount()
+                        + Crowding.asCopies(copies.tally().codecBytes());
         Crowding.watch(shared, copyCount, heap.heapBytes());
         Tasks.repeat(scheduler, "size the budget", BUDGET_CHECK_MILLIS, () -> {
             if (copies != null) {
-                copies.keepAwake(Crowding.roomForCopies(shared, heap));
+                copies.keepAwake(Crowding.roomForCopies(shared, heap)
+                        - Crowding.asCopies(copies.tally().codecBytes()));
             }
             long tableBytes = Crowding.heldBytes(shared, copyCount.getAsInt());
             engine.budget().resize(budgetBytes(cluster, heap, tableBytes, ListedObjects.count(storeService)));
