@@ -1,5 +1,6 @@
 package almanac.format.cells;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +17,15 @@ import java.util.stream.Collectors;
 final class CaseFolding {
     private static final Map<Integer, String> BEYOND_ASCII = load();
 
+    /** The chars of a text that folding may change: also halves of a pair, and what stands for malformed bytes. */
+    private static final BitSet MAY_CHANGE = new BitSet();
+
+    static {
+        BEYOND_ASCII.keySet().forEach(MAY_CHANGE::set);
+        MAY_CHANGE.set(Character.MIN_SURROGATE, Character.MAX_SURROGATE + 1);
+        MAY_CHANGE.set(0xFFFD);
+    }
+
     private CaseFolding() {}
 
     /** Folds the UTF-8 that has been written from a position on. */
@@ -27,15 +37,25 @@ final class CaseFolding {
             all |= next;
             bytes[at] = next >= 'A' && next <= 'Z' ? (byte) (next | 0x20) : next;
         }
-        if (all < 0) {
+        String letters = all < 0 ? new String(bytes, from, text.size() - from, UTF_8) : "";
+        if (mayChange(letters)) {
             StringBuilder folded = new StringBuilder();
-            new String(bytes, from, text.size() - from, UTF_8).codePoints().forEach(letter -> {
+            letters.codePoints().forEach(letter -> {
                 String other = BEYOND_ASCII.get(letter);
                 folded.append(other != null ? other : Character.toString(letter));
             });
             byte[] result = folded.toString().getBytes(UTF_8);
             text.truncate(from).raw(result, 0, result.length);
         }
+    }
+
+    private static boolean mayChange(String letters) {
+        for (int at = 0; at < letters.length(); at++) {
+            if (letters.charAt(at) >= 0x80 && MAY_CHANGE.get(letters.charAt(at))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static Map<Integer, String> load() {
