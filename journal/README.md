@@ -87,6 +87,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Which backup is the newest, and whose it is](backup-lineage.md)
 - [Tying data to its cluster and its history](identity.md)
 - [Revoking a token](revocation.md)
+- [Tokens with tables, an expiry and two more levels](rights.md)
+- [Finding rows, and following a table by its export](finding.md)
+- [Keeping tables current from sources](sync.md)
 - [Erasing a table's bytes within an hour](erasure.md)
 - [Keys in paths, and cells in spreadsheets](keys-in-paths.md)
 - [Failures that nobody sees](troubles.md)

@@ -28,4 +28,17 @@ class AlertsTest {
                         .filteredOn(selector.asMatchPredicate())
                         .containsExactlyInAnyOrderElementsOf(edits));
     }
+
+    @Test
+    void alertsAndTheDashboardNameOnlyMetricsThatExist() throws IOException {
+        String reference = Files.readString(Path.of("../docs/reference/metrics.md"));
+        for (String file : List.of("alerts.yml", "dashboard.json")) {
+            assertThat(Pattern.compile("almanac_\\w+")
+                            .matcher(Files.readString(Path.of("../deploy", file)))
+                            .results())
+                    .map(found -> "`" + found.group().replaceFirst("_(bucket|count)$", "") + "`")
+                    .isNotEmpty()
+                    .allMatch(reference::contains);
+        }
+    }
 }
