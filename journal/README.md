@@ -60,6 +60,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spreading a table to 20 copies](spread.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [A lookup's cost](lookup-cost.md)
+- [Lookups from packed rows, and what edits still cost](lookups-from-packed-rows.md)
 - [More than memory: busy tables are held, and the others read from the disk](more-than-memory.md)
 - [Missing tables](missing-tables.md)
 - [The client: getting round a node that is dead, frozen or behind](client.md)

@@ -11,7 +11,7 @@ record Style(int depth, int batch, boolean stock, int missingPercent) {}
 
 final Map<String, Style> styles = Map.of(
         "single", new Style(1, 1, false, 0), "deep", new Style(128, 1, false, 0), "batch", new Style(1, 100, false, 0),
-        "mget", new Style(1, 100, true, 0), "missing", new Style(128, 1, false, 5));
+        "mget", new Style(1, 100, true, 0), "http", new Style(1, 100, false, -1), "missing", new Style(128, 1, false, 5));
 
 void main(String[] args) throws Exception {
     List<Side> sides = new ArrayList<>();
@@ -51,10 +51,13 @@ static class Rounds {
     final List<byte[]> bytes = new ArrayList<>();
     final List<Integer> replyLines = new ArrayList<>();
     final int keys;
+    /** Then the port is the one before, and braces are counted for lines. */
+    final boolean http;
     int next;
 
     Rounds(Side side, Style style, String shape, byte[] csv, int[] lines, int columns) {
         keys = style.depth * style.batch;
+        http = style.missingPercent < 0;
         var random = new SplittableRandom();
         boolean stock = style.stock || side.token == null;
         for (int round = 0; round < 2_000_000 / keys; round++) {
@@ -72,6 +75,12 @@ static class Rounds {
                 }
                 expected += missing ? 1 : stock ? 2 * style.batch + (style.batch > 1 ? 1 : 0) : 4 + 2 * columns + (1 + 2 * columns) * style.batch;
             }
+            if (http) {
+                String[] words = out.toString().split("\r\n");
+                String body = IntStream.range(0, keys).mapToObj(key -> words[8 + 2 * key]).collect(Collectors.joining("\",\"", "{\"keys\":[\"", "\"]}"));
+                out.replace(0, out.length(), "POST /v1/tenants/bench/tables/%s/lookup HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s".formatted(shape, side.token, body.length(), body));
+                expected = keys + 1;
+            }
             bytes.add(out.toString().getBytes(ISO_8859_1));
             replyLines.add(expected);
         }
@@ -88,10 +97,10 @@ long drive(Side side, Rounds rounds) {
         try (Selector selector = Selector.open()) {
             ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 17).order(ByteOrder.LITTLE_ENDIAN);
             for (int number = 0; number < 25; number++) {
-                var channel = SocketChannel.open(new InetSocketAddress("127.0.0.1", side.port));
+                var channel = SocketChannel.open(new InetSocketAddress("127.0.0.1", side.port - (rounds.http ? 1 : 0)));
                 channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-                channel.write(ISO_8859_1.encode(side.token == null ? "PING\r\n" : "AUTH " + side.token + "\r\n"));
-                channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, new int[] {1});
+                channel.write(rounds.http ? ByteBuffer.wrap(rounds.bytes.getFirst()) : ISO_8859_1.encode(side.token == null ? "PING\r\n" : "AUTH " + side.token + "\r\n"));
+                channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, new int[] {rounds.http ? rounds.keys + 1 : 1});
             }
             long keys = 0;
             while (!selector.keys().isEmpty()) {
@@ -103,7 +112,7 @@ long drive(Side side, Rounds rounds) {
                     int length = channel.read(buffer.clear());
                     buffer.putLong(length, 0);
                     for (int at = 0; at < length; at += 8) {
-                        long word = buffer.getLong(at) ^ 0x0a0a0a0a0a0a0a0aL, low = 0x7f7f7f7f7f7f7f7fL;
+                        long word = buffer.getLong(at) ^ (rounds.http ? '}' : '\n') * 0x0101010101010101L, low = 0x7f7f7f7f7f7f7f7fL;
                         left[0] -= Long.bitCount(~(((word & low) + low) | word | low));
                     }
                     if (left[0] < 0) throw new IllegalStateException("a reply is too long");
@@ -124,12 +133,12 @@ long drive(Side side, Rounds rounds) {
     }).sum();
 }
 
-/** Without the compilers, which a short run leaves no time to finish. */
+/** Without the compilers, which a short run leaves no time to finish. With -Dloops=true, only the threads that answer. */
 long cpu(Side side) {
     long nanos = 0;
     for (File task : new File("/proc/" + side.pid + "/task").listFiles()) {
         try {
-            if (!text(task + "/comm").contains("Compiler")) nanos += Long.parseLong(text(task + "/schedstat").split(" ")[0]);
+            if (text(task + "/comm").matches(Boolean.getBoolean("loops") ? ".*(eventloo|valkey).*" : "(?!.*Compiler).*")) nanos += Long.parseLong(text(task + "/schedstat").split(" ")[0]);
         } catch (IOException ended) {
             // Its time is lost.
         }

@@ -96,23 +96,14 @@ public final class Codec {
 
     /** Appends a row's first fields, each with its length. */
     public void unpack(byte[] row, int head, int fields, Buffer out) {
-        int keyAt = out.size;
-        int tail = unpackKey(row, head, out);
-        int keyFrom = keyAt + Encoder.numberBytes(Words.number(out.bytes, keyAt));
-        unpack(row, head, tail, 1, fields, out, out.bytes, keyFrom, out.size - keyFrom);
+        unpack(row, head, fields, out, out);
     }
 
-    /** Appends a row's cells, each with its length, if it has that key. Returns whether it has. */
-    public boolean unpackCellsOf(byte[] key, int from, int length, byte[] row, int head, Buffer out) {
-        int start = out.size;
-        int tail = unpackKey(row, head, out);
-        int end = out.size;
-        out.size = start;
-        if (Words.number(out.bytes, start) != length || !Words.areEqual(out.bytes, end - length, key, from, length)) {
-            return false;
-        }
-        unpack(row, head, tail, 1, forms.length, out, key, from, length);
-        return true;
+    /** The same, with the key in one buffer and the cells in another. */
+    public void unpack(byte[] row, int head, int fields, Buffer key, Buffer cells) {
+        int keyAt = key.size;
+        int tail = unpackKey(row, head, key);
+        unpack(row, head, tail, 1, fields, cells, key.bytes, keyAt);
     }
 
     private int unpackKey(byte[] row, int head, Buffer out) {
@@ -123,12 +114,12 @@ public final class Codec {
             out.size = pattern.unpack(code, row, head, codeBounds[1], out.reach(out.size + room), out.size);
             return tail;
         }
-        return unpack(row, head, tail, 0, 1, out, row, 0, 0);
+        return unpack(row, head, tail, 0, 1, out, out.bytes, out.size);
     }
 
     /** Appends the fields between two numbers, and returns where the tail goes on. */
     private int unpack(
-            byte[] row, int head, int tail, int first, int fields, Buffer out, byte[] key, int keyFrom, int keyLength) {
+            byte[] row, int head, int tail, int first, int fields, Buffer out, byte[] key, int keyAt) {
         Form[] forms = this.forms;
         int[] codeBounds = this.codeBounds;
         int at = out.size;
@@ -153,7 +144,7 @@ public final class Codec {
                 at += empty;
                 field += empty - 1;
             } else {
-                at = SameAsKey.unpack(key, keyFrom, keyLength, bytes, at);
+                at = SameAsKey.unpack(key, keyAt, bytes, at);
             }
         }
         out.size = at;

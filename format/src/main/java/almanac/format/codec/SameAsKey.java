@@ -40,10 +40,10 @@ record SameAsKey() implements Form {
     }
 
     /** Repeats the key, with its length, and returns the end. */
-    static int unpack(byte[] key, int from, int length, byte[] out, int at) {
-        out[at] = (byte) length;
-        System.arraycopy(key, from, out, at + 1, length);
-        return at + 1 + length;
+    static int unpack(byte[] key, int keyAt, byte[] out, int at) {
+        int bytes = 1 + key[keyAt];
+        System.arraycopy(key, keyAt, out, at, bytes);
+        return at + bytes;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package almanac.format.rows;
 
+import almanac.format.codec.Codec;
 import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Words;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,11 @@ final class FrameReader {
         return next;
     }
 
-    /** Appends the cells of the row at an offset if it has that key, and returns whether it has. */
-    boolean readCellsOf(byte[] key, int from, int length, OpenFrame in, int offset, Buffer out) {
+    /** Appends the key of the row at an offset to one buffer, and its cells to another. */
+    void read(OpenFrame in, int offset, Buffer key, Buffer cells) {
         int head = load(in, offset, after(in, offset));
-        return in.frame().codec().unpackCellsOf(key, from, length, window.bytes, head, out);
+        Codec codec = in.frame().codec();
+        codec.unpack(window.bytes, head, codec.fields(), key, cells);
     }
 
     /** Where a stripe starts. The one after the last starts where the rows end. */

@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
 /** Finds keys' first rows through an index, whether that is in memory or on a disk. One thread at a time. */
 public final class RowSearch {
     private static final int NONE = -1;
+    /** The processor follows a longer read by itself. */
+    private static final int MOST_AHEAD_BYTES = 2 * Blocks.PAYLOAD_BYTES;
 
     private final OpenRows rows;
     private final IndexLayout layout;
@@ -48,9 +50,7 @@ public final class RowSearch {
      * of different keys overlap.
      */
     public void expect(long[] hashes, int from, int to) {
-        if (to - from > 1) {
-            loadLines(hashes, from, to);
-        }
+        loadLines(hashes, from, to);
         for (int key = 0; key < to - from; key++) {
             long position = candidate(hashes[from + key], 0);
             frames[key] = position == NONE ? NONE : rows.frameOf(position);
@@ -71,7 +71,9 @@ public final class RowSearch {
             return Span.ABSENT;
         }
         Buffer out = found.behind();
-        if (reader.readCellsOf(keys, from, to - from, rows.frame(frames[key]), offsets[key], out)) {
+        // Few rows have another key, and a comparison right after the key is written would wait for those writes.
+        reader.read(rows.frame(frames[key]), offsets[key], row.cleared(), out);
+        if (row.hasKey(keys, from, to)) {
             return Span.of(found.size(), out.size - found.size());
         }
         return find(hash, keys, from, to, 1) ? row.copyCells(found) : Span.ABSENT;
@@ -101,7 +103,13 @@ public final class RowSearch {
     private void loadLines(long[] hashes, int from, int to) {
         for (int key = from; key < to; key++) {
             int first = Math.min(layout.line(hashes[key]), layout.lines - 2);
-            expect(index[layout.partition(hashes[key])], first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+            Source lines = index[layout.partition(hashes[key])];
+            MemorySegment bytes = lines.inMemory();
+            if (bytes == null) {
+                loaded += lines.expect((long) first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+            } else {
+                misses.add(bytes, (long) first * IndexLayout.LINE_BYTES);
+            }
         }
         misses.load();
     }
@@ -110,26 +118,21 @@ public final class RowSearch {
         for (int key = 0; key < keys; key++) {
             if (frames[key] != NONE) {
                 OpenFrame in = rows.frame(frames[key]);
-                int first = Blocks.of(offsets[key]);
-                int end = Math.min(
-                        in.frame().rowBytes(), offsets[key] + in.frame().longestRow());
-                expect(in.source(), in.offsetOf(first), (Blocks.upTo(end) - first) * Blocks.BYTES);
+                Frame of = in.frame();
+                MemorySegment bytes = in.source().inMemory();
+                if (bytes == null) {
+                    loaded += in.expect(offsets[key], Math.min(of.rowBytes(), offsets[key] + of.longestRow()));
+                    continue;
+                }
+                // A miss costs as much as unpacking a row, so only the blocks that a usual row reaches are loaded.
+                int usualBytes = Math.min(MOST_AHEAD_BYTES, of.isEven() ? of.longestRow() : of.rowBytes() / of.rows());
+                int last = Blocks.of(Math.min(of.rowBytes(), offsets[key] + usualBytes) - 1);
+                for (int block = Blocks.of(offsets[key]); block <= last; block++) {
+                    misses.add(bytes, in.offsetOf(block));
+                }
             }
         }
         misses.load();
-    }
-
-    private void expect(Source source, int offset, int length) {
-        MemorySegment bytes = source.inMemory();
-        if (bytes == null) {
-            loaded += source.expect(offset, length);
-            return;
-        }
-        misses.add(bytes, offset);
-        // The processor follows a still longer read by itself.
-        if (length > Misses.BYTES) {
-            misses.add(bytes, offset + Misses.BYTES);
-        }
     }
 
     private boolean find(long hash, byte[] keys, int from, int to, int misled) {

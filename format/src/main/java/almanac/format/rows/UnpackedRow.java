@@ -31,8 +31,9 @@ public final class UnpackedRow {
     }
 
     public boolean hasKey(byte[] keys, int from, int to) {
-        int cells = cellsStart();
-        return Arrays.equals(fields.bytes, cells - Words.number(fields.bytes, 0), cells, keys, from, to);
+        int length = to - from;
+        return Words.number(fields.bytes, 0) == length
+                && Words.areEqual(fields.bytes, Encoder.numberBytes(length), keys, from, length);
     }
 
     /** Whether that row has the same key and cells. It has as many. */

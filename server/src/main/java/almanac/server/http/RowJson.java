@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
@@ -73,21 +74,33 @@ public final class RowJson {
     }
 
     private static void escape(Encoder out, byte[] text, int from, int to) {
+        for (int at = from; at < to; ) {
+            at = copyPlain(out, text, at, to);
+            if (at < to) {
+                byte[] escape = ESCAPES[text[at++]];
+                out.raw(escape, 0, escape.length);
+            }
+        }
+    }
+
+    /** Copies a word at a time, and returns the offset of the first byte that needs an escape, or else {@code to}. */
+    private static int copyPlain(Encoder out, byte[] text, int from, int to) {
         byte[] target = out.reserve(to - from + Long.BYTES).array();
         int shift = out.size() - from;
-        int plainFrom = from;
-        // A word at a time, up to the first that may need an escape.
-        for (; plainFrom < to && plainFrom <= text.length - Long.BYTES; plainFrom += Long.BYTES) {
-            long word = Words.get(text, plainFrom);
-            if ((toEscape(word) & Words.firstBytes(to - plainFrom)) != 0) {
+        int end = to;
+        for (int at = from; at < to; at += Long.BYTES) {
+            long word = at <= text.length - Long.BYTES
+                    ? Words.get(text, at)
+                    : Words.get(Arrays.copyOfRange(text, at, at + Long.BYTES), 0);
+            Words.set(target, at + shift, word);
+            long odd = toEscape(word) & Words.firstBytes(to - at);
+            if (odd != 0) {
+                end = at + (Long.numberOfTrailingZeros(odd) >>> 3);
                 break;
             }
-            Words.set(target, plainFrom + shift, word);
         }
-        out.cutTo(Math.min(plainFrom, to) + shift);
-        if (plainFrom < to) {
-            escapeBytes(out, text, plainFrom, to);
-        }
+        out.cutTo(end + shift);
+        return end;
     }
 
     /** Sets the top bit of the first byte that is a control character, a quote or a backslash, and of none before it. */
@@ -96,17 +109,5 @@ public final class RowJson {
                 | ((word ^ '"' * Words.ONES) - Words.ONES)
                 | ((word ^ '\\' * Words.ONES) - Words.ONES);
         return below & ~word & (Words.ONES << 7);
-    }
-
-    private static void escapeBytes(Encoder out, byte[] text, int from, int to) {
-        int plainFrom = from;
-        for (int at = from; at < to; at++) {
-            byte[] escape = ESCAPES[text[at] & 0xff];
-            if (escape != null) {
-                out.raw(text, plainFrom, at - plainFrom).raw(escape, 0, escape.length);
-                plainFrom = at + 1;
-            }
-        }
-        out.raw(text, plainFrom, to - plainFrom);
     }
 }
