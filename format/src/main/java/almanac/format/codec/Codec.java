@@ -118,8 +118,7 @@ public final class Codec {
     }
 
     /** Appends the fields between two numbers, and returns where the tail goes on. */
-    private int unpack(
-            byte[] row, int head, int tail, int first, int fields, Buffer out, byte[] key, int keyAt) {
+    private int unpack(byte[] row, int head, int tail, int first, int fields, Buffer out, byte[] key, int keyAt) {
         Form[] forms = this.forms;
         int[] codeBounds = this.codeBounds;
         int at = out.size;

@@ -1,8 +1,8 @@
 package almanac.format.rows;
 
-import almanac.format.codec.Codec;
 import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Words;
+import almanac.format.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,12 +2,12 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
 

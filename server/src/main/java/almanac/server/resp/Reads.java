@@ -8,6 +8,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
+import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
 import almanac.server.http.Failures;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ final class Reads {
 
     void addKey(Part part, byte[] source, int from, int sentLength) {
         int length = storedLength(sentLength);
-        Bytes.copy(source, from, keyBytes, size, length);
+        Words.copy(source, from, keyBytes, size, length);
         keyEnds[keyCount] = size + length;
         partOfKey[keyCount] = part.number;
         placeInPart[keyCount] = part.count;
@@ -142,7 +143,7 @@ final class Reads {
         int key = keyCount;
         for (int argument = from; argument < to; argument++, key++) {
             int length = storedLength(command.length(argument));
-            Bytes.copy(source, command.start(argument), keyBytes, at, length);
+            Words.copy(source, command.start(argument), keyBytes, at, length);
             at += length;
             keyEnds[key] = at;
             partOfKey[key] = part.number;
@@ -285,7 +286,7 @@ final class Reads {
             Keys keys = partOf(key).keys();
             int start = keys.start(placeInPart[key]);
             int length = keyEnds[key] - keyStart(key);
-            Bytes.copy(keyBytes, keyStart(key), keys.bytes(), start, length);
+            Words.copy(keyBytes, keyStart(key), keys.bytes(), start, length);
             keys.ends()[placeInPart[key]] = start + length;
         }
     }

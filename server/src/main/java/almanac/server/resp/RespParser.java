@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.format.bytes.Words;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
@@ -174,8 +175,8 @@ final class RespParser {
             return -1;
         }
         long letters = from <= bytes.length - Long.BYTES
-                ? Bytes.longAt(bytes, from)
-                : Bytes.longAt(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
+                ? Words.get(bytes, from)
+                : Words.get(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
         return (letters & ~0x2020202020202020L & (1L << Byte.SIZE * length) - 1) << Byte.SIZE | length;
     }
 

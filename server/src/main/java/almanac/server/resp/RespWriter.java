@@ -28,8 +28,7 @@ final class RespWriter {
     private static final int MAX_CELL_FRAME_BYTES = 15;
     /** For each length that is stored in one byte, a line break and the head of such a bulk string. */
     private static final long[] CELL_HEADS = IntStream.range(0, 128)
-            .mapToLong(
-                    length -> Bytes.longAt(Arrays.copyOf(("\r\n$" + length + "\r\n").getBytes(UTF_8), Long.BYTES), 0))
+            .mapToLong(length -> Words.get(Arrays.copyOf(("\r\n$" + length + "\r\n").getBytes(UTF_8), Long.BYTES), 0))
             .toArray();
 
     private byte[] buffer = new byte[KEPT_BYTES];
@@ -114,8 +113,8 @@ final class RespWriter {
         reserve(MAX_HEAD_BYTES + length + Bytes.SLACK);
         byte[] out = buffer;
         int at = putHead(out, size, '$', length);
-        Bytes.copy(source, from, out, at, length);
-        Bytes.putShort(out, at + length, Bytes.LINE_BREAK);
+        Words.copy(source, from, out, at, length);
+        Words.setShort(out, at + length, Bytes.LINE_BREAK);
         size = at + length + 2;
     }
 
@@ -140,7 +139,7 @@ final class RespWriter {
                 position += length;
             }
         }
-        Bytes.putShort(out, at, Bytes.LINE_BREAK);
+        Words.setShort(out, at, Bytes.LINE_BREAK);
         size = at + 2;
     }
 
@@ -149,13 +148,13 @@ final class RespWriter {
         int at;
         if (length < CELL_HEADS.length) {
             long head = CELL_HEADS[length];
-            Bytes.putLong(out, position, head);
+            Words.set(out, position, head);
             at = position + Long.BYTES - (Long.numberOfLeadingZeros(head) >>> 3);
         } else {
-            Bytes.putShort(out, position, Bytes.LINE_BREAK);
+            Words.setShort(out, position, Bytes.LINE_BREAK);
             at = putLongHead(out, position + 2, '$', length);
         }
-        Bytes.copy(source, from, out, at, length);
+        Words.copy(source, from, out, at, length);
         return at + length;
     }
 
@@ -180,12 +179,12 @@ final class RespWriter {
 
     private static int putHead(byte[] out, int position, char type, long number) {
         if (number < 10) {
-            Bytes.putLong(out, position, type | ('0' + number) << 8 | (long) Bytes.LINE_BREAK << 16);
+            Words.set(out, position, type | ('0' + number) << 8 | (long) Bytes.LINE_BREAK << 16);
             return position + 4;
         }
         if (number < 100) {
             long digits = '0' + number / 10 | ('0' + number % 10) << 8;
-            Bytes.putLong(out, position, type | digits << 8 | (long) Bytes.LINE_BREAK << 24);
+            Words.set(out, position, type | digits << 8 | (long) Bytes.LINE_BREAK << 24);
             return position + 5;
         }
         return putLongHead(out, position, type, number);
@@ -201,7 +200,7 @@ final class RespWriter {
         for (long rest = number; rest > 0; rest /= 10) {
             out[--at] = (byte) ('0' + rest % 10);
         }
-        Bytes.putShort(out, end, Bytes.LINE_BREAK);
+        Words.setShort(out, end, Bytes.LINE_BREAK);
         return end + 2;
     }
 }

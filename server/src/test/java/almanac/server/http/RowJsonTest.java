@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class RowJsonTest {
     /** Those that need an escape, their neighbours, and some that take several bytes. */
-    private static final int[] RARE = "\"\\\0\n\u001f !#[]\u007fÜ¢€😀".codePoints().toArray();
+    private static final int[] RARE =
+            "\"\\\0\n\u001f !#[]\u007fÜ¢€😀".codePoints().toArray();
 
     @Test
     void everyCellReadsBackWhereverItsOddCharactersLie() {
@@ -37,7 +38,8 @@ class RowJsonTest {
     private static String text(Random random, int longest) {
         StringBuilder text = new StringBuilder();
         for (int left = random.nextInt(longest); left > 0; left--) {
-            text.appendCodePoint(random.nextInt(12) == 0 ? RARE[random.nextInt(RARE.length)] : 'a' + random.nextInt(26));
+            text.appendCodePoint(
+                    random.nextInt(12) == 0 ? RARE[random.nextInt(RARE.length)] : 'a' + random.nextInt(26));
         }
         return text.toString();
     }
