@@ -34,6 +34,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Merges, and exports that come back as edits](merges.md)
 - [Merges beside other uploads, and late undos](feeds.md)
 - [An upload in many small parts](small-parts.md)
+- [Many builders for one upload](many-builders.md)
+- [Midnight: short uploads pass long ones](midnight.md)
 - [Reruns: one key and one outcome for all runs of a command](reruns.md)
 - [A digest of pieces](digest.md)
 - [From the socket to the parser, in each format](intake.md)

@@ -27,6 +27,7 @@ import almanac.cli.upload.UploadsCommands;
 import almanac.client.OutcomeUnknownException;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code almanac} command: the list of its subcommands, and how any of them reports a failure. */
 @Command(
@@ -100,7 +102,18 @@ public final class Main implements Runnable {
     boolean version;
 
     public static void main(String[] arguments) {
-        runAndExit(new CommandLine(new Main()), arguments);
+        if (arguments.length == 0 || !arguments[0].equals("upload")) {
+            runAndExit(new CommandLine(new Main()), arguments);
+            return;
+        }
+        // An upload should be sending within half a second. Reading every command's options takes half of that, as does
+        // each of these.
+        Thread.ofPlatform().daemon().start(() -> HttpClient.newHttpClient().shutdownNow());
+        Thread.ofPlatform()
+                .daemon()
+                .start(() ->
+                        JsonMapper.shared().readTree(JsonMapper.shared().writeValueAsString(List.of(Map.of("", 0)))));
+        runAndExit(new CommandLine(CommandSpec.create().name("almanac")).addSubcommand(UploadCommand.class), arguments);
     }
 
     /** {@code commands} are these, with any that another module adds. */

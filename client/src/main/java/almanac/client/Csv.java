@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,16 @@ public final class Csv {
                 return Files.size(file);
             }
         });
+    }
+
+    /**
+     * A part of a file, which is read as it is sent, and so takes no memory: a header, and then the file's bytes from one offset to another.
+     * The file must stay as it is now.
+     */
+    public static Csv ofRange(byte[] header, Path file, long from, long to) throws IOException {
+        FileContent whole = new FileContent(file);
+        Objects.checkFromToIndex(from, to, whole.length());
+        return ofContent(Cuts.part(header.clone(), whole, from, to));
     }
 
     /**
@@ -150,6 +161,12 @@ public final class Csv {
         LongConsumer ofSent =
                 packs ? position -> {} : isPackable ? packing.watching().andThen(progress) : progress;
         return call.body(type, new Payload(sent, ofSent)).lengthy();
+    }
+
+    Call applyUnpackedTo(Call call) {
+        Content content = content();
+        content.crc32c().ifPresent(crc -> call.header("Content-Digest", digest(crc)));
+        return call.body(type, new Payload(content, progress)).lengthy();
     }
 
     /** The same bytes for several steps of one call, so that a file is stamped and summed once. */

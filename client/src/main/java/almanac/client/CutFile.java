@@ -22,7 +22,7 @@ final class CutFile {
     /** A smaller file stays in one builder's memory, which is quicker. */
     static final long LEAST_BYTES = 32 << 20;
 
-    private static final int PARTS_AT_ONCE = 8;
+    private static final int FEWEST_PARTS = 8;
     private static final long LEAST_PART_BYTES = 8 << 20;
     private static final long MOST_PART_BYTES = 32 << 20;
 
@@ -89,8 +89,8 @@ final class CutFile {
     /** An open upload, the key's outcome, or neither. With no start, it only asks for that outcome. */
     private Optional<Response> open(Call call, byte[] start) {
         try {
-            return Optional.of(transport.send(
-                    Csv.of(start).applyTo(call, new Packing(System::nanoTime)).expecting("upload")));
+            return Optional.of(
+                    transport.send(Csv.of(start).applyUnpackedTo(call).expecting("upload")));
         } catch (RefusedException refused) {
             if (refused.problem().detail("settled").asBoolean(false)) {
                 throw refused;
@@ -110,7 +110,7 @@ final class CutFile {
     }
 
     private List<Csv> partsOf(Content.Seekable whole, JsonTree plan) throws IOException {
-        long partBytes = Math.max(LEAST_PART_BYTES, Math.min(MOST_PART_BYTES, whole.length() / PARTS_AT_ONCE));
+        long partBytes = Math.max(LEAST_PART_BYTES, Math.min(MOST_PART_BYTES, whole.length() / FEWEST_PARTS));
         List<Csv> parts = new ArrayList<>();
         long start = 0;
         for (long from = plan.required("rows_from").asLong(); start < whole.length(); from = start) {
@@ -151,7 +151,7 @@ final class CutFile {
         if (unsent.isPresent()) {
             return unsent.get();
         }
-        ExecutorService threads = Executors.newFixedThreadPool(PARTS_AT_ONCE);
+        ExecutorService threads = Executors.newFixedThreadPool(upload.partsAtOnce());
         try {
             CompletionService<JsonTree> saved = new ExecutorCompletionService<>(threads);
             for (int index = 0; index < parts.size(); index++) {

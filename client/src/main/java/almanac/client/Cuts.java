@@ -80,7 +80,7 @@ final class Cuts {
             public Reading open() throws IOException {
                 Reading rows = file.open(from, to);
                 return new Reading() {
-                    private boolean hasGivenTop;
+                    private boolean hasGivenTop = top.length == 0;
 
                     @Override
                     public @Nullable ByteBuffer next() throws IOException {

@@ -96,7 +96,7 @@ final class Exchange {
             Optional.ofNullable(turnOf).ifPresent(transport.editTurns()::end);
             endResending();
             open.forEach(Exchange::abandon);
-            Optional.ofNullable(call.payload()).ifPresent(Payload::close);
+            Optional.ofNullable(call.payload()).ifPresent(Payload::discard);
         }
     }
 

@@ -16,15 +16,12 @@ final class FileContent implements Content.Seekable {
     private final Path file;
     private final Map<String, Object> stamp;
     private final long length;
-    private final int crc32c;
+    private OptionalInt crc32c = OptionalInt.empty();
 
     FileContent(Path file) throws IOException {
         this.file = file;
         this.stamp = stampOf(file);
         this.length = (Long) Objects.requireNonNull(stamp.get("size"));
-        try (FileChannel channel = FileChannel.open(file)) {
-            this.crc32c = FileChecksum.crc32c(channel, length);
-        }
     }
 
     @Override
@@ -33,8 +30,15 @@ final class FileContent implements Content.Seekable {
     }
 
     @Override
-    public OptionalInt crc32c() {
-        return OptionalInt.of(crc32c);
+    public synchronized OptionalInt crc32c() {
+        if (crc32c.isEmpty()) {
+            try (FileChannel channel = FileChannel.open(file)) {
+                crc32c = OptionalInt.of(FileChecksum.crc32c(channel, length));
+            } catch (IOException failure) {
+                throw new RefusedException(Payload.problemOf(failure));
+            }
+        }
+        return crc32c;
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Decides, piece by piece, whether a client's files are packed on their way. It counts the file bytes that all its calls
+ * Decides, piece by piece, whether a client's files are packed on their way. Except to a loopback address they are at first, and stay so while the packers have time to spare. Otherwise it counts the file bytes that all its calls
  * get through, keeps to the way that was faster, and tries the other ever more seldom. Thread-safe.
  */
 final class Packing {
@@ -16,10 +16,10 @@ final class Packing {
     private static final int STAY_GROWTH = 4;
     private static final int LONGEST_STAY_WINDOWS = 128;
 
-    /** Packing costs both ends processor time, so it must win by more than noise. */
+    /** A change of way must win by more than noise. */
     private static final double MARGIN = 1.15;
 
-    /** About what one thread unpacks. A link that is this fast is not worth a trial. */
+    /** About what one thread unpacks. */
     private static final double FAST_BYTES_PER_NANO = 0.6;
 
     /** There a slow pace is mostly that of the cluster, whose cores packing would take. Less than this suggests a tunnel. */
@@ -27,6 +27,9 @@ final class Packing {
 
     /** One thread packs faster than this, so a slower link gains whatever the bursts and pauses of a trial suggest. */
     private static final double SLOW_BYTES_PER_NANO = 0.2;
+
+    /** While the packers are less busy than this, it is not they who set the pace. */
+    private static final double BUSY_SHARE = 0.75;
 
     private enum Phase {
         STAYING,
@@ -38,13 +41,16 @@ final class Packing {
     }
 
     private final LongSupplier nanoClock;
-    private final double fastRate;
+    private final LongSupplier packerClock;
+    private final boolean toLoopback;
     private Phase phase = Phase.STAYING;
     private boolean packs;
     private boolean isFast;
     private int stayWindows = 1;
     private int windowsLeft = 1;
     private double rateToBeat;
+    private double packedRate;
+    private long packerNanos;
     private int calls;
     private long countedAtNanos;
     private long bytes;
@@ -52,13 +58,13 @@ final class Packing {
     private long windowNanos;
     private int windowPieces;
 
-    Packing(LongSupplier nanoClock) {
-        this(nanoClock, false);
-    }
-
-    Packing(LongSupplier nanoClock, boolean toLoopback) {
+    /** @param packerClock runs as fast as the share of the packers that are at work */
+    Packing(LongSupplier nanoClock, LongSupplier packerClock, boolean toLoopback) {
         this.nanoClock = nanoClock;
-        this.fastRate = toLoopback ? FAST_ON_LOOPBACK : FAST_BYTES_PER_NANO;
+        this.packerClock = packerClock;
+        this.toLoopback = toLoopback;
+        this.packs = !toLoopback;
+        this.packerNanos = packerClock.getAsLong();
     }
 
     /** Whether plain pieces have lately gone too fast for packing to be worth a trial. */
@@ -110,12 +116,26 @@ final class Packing {
         windowNanos += passed;
     }
 
-    private boolean isPackingBetter(double packedRate, double plainRate) {
-        return plainRate < fastRate && (plainRate < SLOW_BYTES_PER_NANO || packedRate > MARGIN * plainRate);
+    /** Plain pieces that go so fast are not worth a trial. */
+    private double fastRate() {
+        return toLoopback ? FAST_ON_LOOPBACK : Math.max(FAST_BYTES_PER_NANO, packedRate);
+    }
+
+    private boolean isPackingBetter(double packed, double plain) {
+        return toLoopback ? plain < FAST_ON_LOOPBACK : plain < SLOW_BYTES_PER_NANO || plain < MARGIN * packed;
+    }
+
+    /** Then plain pieces could gain nothing, and a trial of them is as likely to mislead. */
+    private boolean hasPackersToSpare(double rate) {
+        long before = packerNanos;
+        packerNanos = packerClock.getAsLong();
+        return packs && !toLoopback && packerNanos - before < BUSY_SHARE * nanos && rate < FAST_BYTES_PER_NANO * calls;
     }
 
     private void endPhase(double rate) {
-        isFast = phase == Phase.STAYING && !packs && rate >= fastRate;
+        isFast = phase == Phase.STAYING && !packs && rate >= fastRate();
+        boolean staysPacked = hasPackersToSpare(rate);
+        packedRate = packs && phase != Phase.SETTLING ? rate : packedRate;
         windowsLeft = 1;
         boolean won = packs ? isPackingBetter(rate, rateToBeat) : !isPackingBetter(rateToBeat, rate);
         if (phase == Phase.SETTLING && !packs) {
@@ -128,7 +148,7 @@ final class Packing {
             stayWindows = won ? STAY_GROWTH : Math.min(STAY_GROWTH * stayWindows, LONGEST_STAY_WINDOWS);
             windowsLeft = stayWindows;
             phase = Phase.STAYING;
-        } else if (packs || rate < fastRate) {
+        } else if (packs ? !staysPacked : rate < fastRate()) {
             rateToBeat = rate;
             packs = !packs;
             phase = Phase.SETTLING;

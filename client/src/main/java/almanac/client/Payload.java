@@ -3,6 +3,7 @@ package almanac.client;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * read that gives 0 bytes or, in a race, at one that fails, and so may send half a file as a whole one.
  */
 final class Payload implements BodyPublisher {
-    private final Content content;
+    private volatile Content content;
     private final LongConsumer progress;
     private volatile @Nullable Sending latest;
     private volatile @Nullable IOException flaw;
@@ -70,9 +71,16 @@ final class Payload implements BodyPublisher {
         }
     }
 
+    /** After the last attempt. An idle connection keeps its last request, and with it would keep the bytes. */
+    void discard() {
+        close();
+        content = new MemoryContent(List.of());
+    }
+
     /** One attempt. Whichever thread finds it idle does the work that is due, for all that ask meanwhile. */
     private final class Sending implements Flow.Subscription {
         private final Flow.Subscriber<? super ByteBuffer> subscriber;
+        private Content own = content;
         private final AtomicLong wanted = new AtomicLong();
         private final AtomicInteger calls = new AtomicInteger();
         private volatile boolean over;
@@ -116,7 +124,7 @@ final class Payload implements BodyPublisher {
             ByteBuffer piece;
             isAwaitingContent = true;
             try {
-                reading = reading == null ? content.open() : reading;
+                reading = reading == null ? own.open() : reading;
                 piece = reading.next();
                 position += piece == null ? 0 : piece.remaining();
                 progress.accept(position);
@@ -131,7 +139,7 @@ final class Payload implements BodyPublisher {
                 movedAtNanos = System.nanoTime();
                 isAwaitingContent = false;
             }
-            if (piece == null || position == content.length()) {
+            if (piece == null || position == own.length()) {
                 sentWhole = true;
             }
             if (piece == null) {
@@ -145,6 +153,7 @@ final class Payload implements BodyPublisher {
         private void release() {
             Content.Reading open = reading;
             reading = null;
+            own = new MemoryContent(List.of());
             try {
                 if (open != null) {
                     open.close();

@@ -258,7 +258,10 @@ public final class Table {
     }
 
     Upload upload(Response opening) {
-        return upload(opening.json().required("upload").asString(), transport.crewOf(opening));
+        return upload(
+                opening.json().required("upload").asString(),
+                transport.crewOf(opening),
+                opening.json().path("builders").size());
     }
 
     /** The open uploads, and the last 20 that have ended within a day, refused ones too. The newest comes first. */
@@ -269,11 +272,11 @@ public final class Table {
 
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
-        return upload(id, null);
+        return upload(id, null, 1);
     }
 
-    private Upload upload(String id, @Nullable Crew crew) {
-        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id), crew);
+    private Upload upload(String id, @Nullable Crew crew, int builders) {
+        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id), crew, builders);
     }
 
     /** A missing row is no error: its {@link RowReply#row()} is empty. */

@@ -35,6 +35,7 @@ final class Transport {
         this.nodes = urls.stream().map(url -> new HttpNode(http, url)).toList();
         this.packing = new Packing(
                 System::nanoTime,
+                ZstdFrames::busyNanos,
                 urls.stream()
                         .allMatch(url -> String.valueOf(url.getHost()).matches("localhost|127\\.[\\d.]+|\\[::1]")));
         this.token = token;

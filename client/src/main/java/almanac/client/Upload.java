@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A handle on an upload. Thread-safe: send parts from as many threads as you like, and the cluster's builders share them. */
 public final class Upload {
+    private static final int PARTS_A_BUILDER = 6;
+    private static final int FEWEST_AT_ONCE = 8;
+    private static final int MOST_AT_ONCE = 32;
     private static final long LEAST_POLL_MILLIS = 10;
     private static final long POLL_MILLIS = 100;
 
@@ -17,8 +20,10 @@ public final class Upload {
     private final String id;
     private final String path;
     private final @Nullable Crew crew;
+    private final int builders;
 
-    Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew) {
+    Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew, int builders) {
+        this.builders = builders;
         this.crew = crew;
         this.transport = transport;
         this.table = table;
@@ -28,6 +33,11 @@ public final class Upload {
 
     public String id() {
         return id;
+    }
+
+    /** So many parts of some tens of megabytes keep the cluster's builders busy. A part spends most of its time waiting to be saved. */
+    public int partsAtOnce() {
+        return Math.max(FEWEST_AT_ONCE, Math.min(MOST_AT_ONCE, PARTS_A_BUILDER * builders));
     }
 
     /** Returns once the part is durable. Numbers count from 1, and each part is a whole file: CSV has its header. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Makes a zstd frame (RFC 8878) of a piece. Frames of both kinds may follow each other in one body. */
 final class ZstdFrames {
@@ -27,6 +28,8 @@ final class ZstdFrames {
                 thread.setDaemon(true);
                 return thread;
             });
+
+    private static final LongAdder BUSY_NANOS = new LongAdder();
 
     static {
         PACKERS.allowCoreThreadTimeOut(true);
@@ -49,7 +52,19 @@ final class ZstdFrames {
     }
 
     static CompletableFuture<ByteBuffer> packed(ByteBuffer piece) {
-        return CompletableFuture.supplyAsync(() -> pack(piece), PACKERS);
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long startNanos = System.nanoTime();
+                    ByteBuffer frame = pack(piece);
+                    BUSY_NANOS.add(System.nanoTime() - startNanos);
+                    return frame;
+                },
+                PACKERS);
+    }
+
+    /** How long a packer has been at work so far, on average. */
+    static long busyNanos() {
+        return BUSY_NANOS.sum() / THREADS;
     }
 
     private static ByteBuffer pack(ByteBuffer piece) {
@@ -63,7 +78,7 @@ final class ZstdFrames {
             return ByteBuffer.wrap(
                     frame, 0, zstd.compressByteArray(frame, 0, frame.length, source.array(), from, length));
         } catch (LinkageError noNativeLibrary) {
-            // Such a client never finds packing faster.
+            // Such a client sends all as it is.
             return stored(piece);
         }
     }

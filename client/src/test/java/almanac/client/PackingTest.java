@@ -17,7 +17,8 @@ class PackingTest {
     private static final double RATIO = 0.4;
 
     private long nowNanos;
-    private Packing packing = new Packing(() -> nowNanos);
+    private long packerNanos;
+    private Packing packing = new Packing(() -> nowNanos, () -> packerNanos, false);
 
     @Test
     void slowLinkCarriesPackedPieces() {
@@ -31,7 +32,7 @@ class PackingTest {
         int packed = 0;
         for (int seed = 0; seed < 50; seed++) {
             Random random = new Random(seed);
-            Packing choice = new Packing(() -> nowNanos);
+            Packing choice = new Packing(() -> nowNanos, () -> nowNanos, false);
             choice.callBegan();
             long owedNanos = 0;
             for (int piece = 0; piece < 16_000; piece++) {
@@ -49,13 +50,24 @@ class PackingTest {
     }
 
     @Test
-    void fastLinkIsNeverTried() {
+    void fastLinkIsTriedOnlyAtFirst() {
+        packedShare(2000, 1500, 2000);
         assertThat(packedShare(2000, 1500, 4000)).isZero();
     }
 
     @Test
+    void linkThatThePackersCanFillCarriesNoPlainPiece() {
+        assertThat(packedShare(200, 1500, 4000)).isOne();
+    }
+
+    @Test
+    void manyPackersBeatALinkThatIsFastForOne() {
+        assertThat(packedShare(700, 1500, 8000)).isGreaterThan(0.9);
+    }
+
+    @Test
     void loopbackIsPackedOnlyAtATunnelsPace() {
-        packing = new Packing(() -> nowNanos, true);
+        packing = new Packing(() -> nowNanos, () -> packerNanos, true);
         assertThat(packedShare(150, 1500, 4000)).isZero();
         assertThat(packedShare(10, 1500, 400)).isGreaterThan(0.9);
     }
@@ -75,6 +87,7 @@ class PackingTest {
 
     @Test
     void timeBetweenCallsIsNoSignOfASlowLink() {
+        packedShare(2000, 1500, 2000);
         for (int call = 0; call < 100; call++) {
             assertThat(packedShare(2000, 1500, 32)).isZero();
             nowNanos += 1_000_000_000;
@@ -92,6 +105,7 @@ class PackingTest {
                 ByteBuffer.allocateDirect(10 << 20).put(file, 0, 10 << 20).flip();
         Content plain = new MemoryContent(List.of(direct, ByteBuffer.wrap(file).position(10 << 20)));
         List<Long> positions = new ArrayList<>();
+        packing = new Packing(() -> nowNanos, () -> packerNanos, true);
         Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
         packing.callBegan();
@@ -113,6 +127,7 @@ class PackingTest {
             boolean packs = packing.packs();
             packed += packs ? 1 : 0;
             nowNanos += (long) (250_000_000 / (packs ? Math.min(packerRate, linkRate / RATIO) : linkRate));
+            packerNanos += packs ? (long) (250_000_000 / packerRate) : 0;
             packing.sent(250_000);
         }
         packing.callEnded();

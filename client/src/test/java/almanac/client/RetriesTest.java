@@ -425,7 +425,7 @@ class RetriesTest {
             });
             CompletableFuture<Boolean> endedWhole = new CompletableFuture<>();
             CompletableFuture<Flow.Subscription> demand = new CompletableFuture<>();
-            broken.applyTo(Call.write("POST", "/"), new Packing(System::nanoTime))
+            broken.applyTo(Call.write("POST", "/"), new Packing(System::nanoTime, () -> 0, true))
                     .to(URI.create("http://127.0.0.1"), "secret")
                     .bodyPublisher()
                     .orElseThrow()

@@ -4,6 +4,7 @@ import almanac.engine.port.CsvLayout;
 import almanac.readers.csv.Header;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,15 +17,16 @@ final class LineMap {
 
     private final Header header;
     private final long topLines;
-    private final Map<Integer, Long> rowLines = new ConcurrentHashMap<>();
+    private final Map<Integer, LongSupplier> rowLines = new ConcurrentHashMap<>();
 
     LineMap(Header header, long topLines) {
         this.header = header;
         this.topLines = topLines;
     }
 
-    void count(Part part) {
-        rowLines.put(part.number(), part.rowLines());
+    /** The lines are counted only for an error. */
+    void note(int part, LongSupplier lines) {
+        rowLines.put(part, lines);
     }
 
     /** Rewrites an error that names a place, if all parts before it have been counted. */
@@ -55,7 +57,8 @@ final class LineMap {
 
     private long fileLine(int part, long inPart) {
         long before = IntStream.range(1, part)
-                .mapToLong(number -> rowLines.getOrDefault(number, 0L))
+                .parallel()
+                .mapToLong(number -> rowLines.getOrDefault(number, () -> 0).getAsLong())
                 .sum();
         return inPart <= topLines ? header.line() : header.firstRowLine() + before + inPart - topLines - 1;
     }

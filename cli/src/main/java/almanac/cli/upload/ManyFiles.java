@@ -1,5 +1,7 @@
 package almanac.cli.upload;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Progress;
@@ -32,7 +34,7 @@ final class ManyFiles implements InParts {
 
     private final Table table;
     private final FileOptions options;
-    private final int parallel;
+    private final @Nullable Integer parallel;
     private final Progress progress;
     private final Meter meter = new Meter();
     private final CompletableFuture<@Nullable Void> firstEnded = new CompletableFuture<>();
@@ -43,7 +45,8 @@ final class ManyFiles implements InParts {
     private final List<Csv> bodies = new ArrayList<>();
     private final List<Long> sizes = new ArrayList<>();
 
-    ManyFiles(Table table, List<Path> files, FileOptions options, int parallel, Progress progress) throws IOException {
+    ManyFiles(Table table, List<Path> files, FileOptions options, @Nullable Integer parallel, Progress progress)
+            throws IOException {
         this.table = table;
         this.options = options;
         this.parallel = parallel;
@@ -115,7 +118,7 @@ final class ManyFiles implements InParts {
         progress.show(() -> meter.line(totalBytes));
         Iterator<Integer> numbers =
                 Stream.iterate(1, number -> number + 1).limit(bodies.size()).iterator();
-        PartSender.send(parallel, () -> {
+        PartSender.send(requireNonNullElse(parallel, upload.partsAtOnce()), () -> {
             if (!numbers.hasNext()) {
                 return null;
             }

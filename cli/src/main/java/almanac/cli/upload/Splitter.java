@@ -30,8 +30,11 @@ final class Splitter implements AutoCloseable {
     private final int readBytes;
     private final Header header;
     private final RecordCutter cutter;
+    private final boolean isVerbatim;
+    private long offset;
     private int parts;
     private boolean finished;
+    private boolean hasOverflowed;
     private long sourceBytes;
     private long textBytes;
     private volatile double expansion = 1;
@@ -52,6 +55,8 @@ final class Splitter implements AutoCloseable {
         var _ = found.namesFor(tableColumns);
         this.header = found;
         this.cutter = new RecordCutter(found);
+        this.isVerbatim = text.isVerbatim() && dialect.layout().hasStandardRows();
+        this.offset = text.bytes() - search.rest().length();
         cutter.add(search.rest(), text.ended());
     }
 
@@ -65,9 +70,25 @@ final class Splitter implements AutoCloseable {
             cutter.add(read(), text.ended());
         }
         // An endless row goes to the server as it is, to be refused there with its line.
-        finished = text.ended() || cutter.overflowed();
+        hasOverflowed = cutter.overflowed();
+        finished = text.ended() || hasOverflowed;
         List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
-        return rows.isEmpty() && parts > 0 ? null : new Part(++parts, top(cutter.takeComments()), rows);
+        if (rows.isEmpty() && parts > 0) {
+            return null;
+        }
+        Part part = new Part(++parts, top(cutter.takeComments()), rows, offset);
+        offset += part.rowBytes();
+        return part;
+    }
+
+    /** Whether the parts' rows are the source's own bytes. */
+    boolean isVerbatim() {
+        return isVerbatim;
+    }
+
+    /** Then the last part ends in a byte that the source lacks. */
+    boolean hasOverflowed() {
+        return hasOverflowed;
     }
 
     LineMap lineMap() {

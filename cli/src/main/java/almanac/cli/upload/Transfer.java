@@ -18,6 +18,7 @@ import almanac.readers.csv.CsvFault;
 import almanac.readers.options.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Sends one source: in one request, or cut into parts. */
 final class Transfer implements InParts {
-    record Pace(int partBytes, int parallel) {}
+    /** @param parallel null leaves it to the cluster's size */
+    record Pace(int partBytes, @Nullable Integer parallel) {
+        /** For the parts that are held in memory. */
+        static long roomBytes() {
+            return Math.min(Runtime.getRuntime().maxMemory() / 2, Integer.MAX_VALUE);
+        }
+
+        int atOnce(Upload upload, boolean areHeld) {
+            long fitting = areHeld ? Math.max(1, roomBytes() / partBytes - 1) : Integer.MAX_VALUE;
+            return parallel != null ? parallel : (int) Math.min(upload.partsAtOnce(), fitting);
+        }
+    }
 
     private final Table table;
     private final Source source;
@@ -149,13 +161,23 @@ final class Transfer implements InParts {
             lineMap = lines;
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
-                return PartSender.send(pace.parallel(), () -> {
+                boolean isInPlace = source.stamp().isPresent() && splitter.isVerbatim();
+                return PartSender.send(pace.atOnce(upload, !isInPlace), () -> {
                     Part part = splitter.next();
+                    Runnable sending = part == null
+                            ? null
+                            : sending(
+                                    upload,
+                                    part,
+                                    lines,
+                                    isInPlace && !splitter.hasOverflowed(),
+                                    needed.test(part.number()));
                     // A later run skips a saved part, so each must be of the content that was fingerprinted.
                     source.requireUnchanged();
-                    return part == null ? null : () -> send(upload, part, lines, needed.test(part.number()));
+                    return sending;
                 });
             } catch (RefusedException refused) {
+                source.requireUnchanged();
                 throw new Failure(Exit.of(refused), lines.relocate(Failure.errorOf(refused)));
             }
         } catch (CsvFault flaw) {
@@ -184,13 +206,25 @@ final class Transfer implements InParts {
         return lineMap;
     }
 
-    private void send(Upload upload, Part part, LineMap lines, boolean needed) {
-        lines.count(part);
-        if (needed) {
-            upload.putPart(part.number(), meter.body(part.text(), part.rowBytes()));
+    /** A part that is {@code isInPlace} is read from the file again as it is sent, so that many can be in flight in little memory. */
+    private Runnable sending(Upload upload, Part part, LineMap lines, boolean isInPlace, boolean needed)
+            throws IOException {
+        int number = part.number();
+        long rowBytes = part.rowBytes();
+        Csv body;
+        if (isInPlace) {
+            Path file = source.path();
+            long from = part.offset();
+            lines.note(number, () -> Part.countLines(file, from, rowBytes));
+            body = meter.counting(
+                    Csv.ofRange(part.top(), file, from, from + rowBytes),
+                    (double) rowBytes / (part.top().length + rowBytes));
         } else {
-            meter.skip(part.rowBytes());
+            long rowLines = Part.countLines(part.rows());
+            lines.note(number, () -> rowLines);
+            body = meter.body(part.text(), rowBytes);
         }
+        return needed ? () -> upload.putPart(number, body) : () -> meter.skip(rowBytes);
     }
 
     private Splitter split(Source source) throws IOException {

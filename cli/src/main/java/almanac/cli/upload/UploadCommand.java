@@ -1,6 +1,7 @@
 package almanac.cli.upload;
 
 import static almanac.cli.terminal.Text.count;
+import static java.util.Objects.requireNonNullElse;
 
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
@@ -81,8 +82,12 @@ public final class UploadCommand extends TableCommand {
     @Option(names = "--part-size", paramLabel = "MIB", description = "The size of a part. Default: ${DEFAULT-VALUE}.")
     int partMegabytes = 32;
 
-    @Option(names = "--parallel", paramLabel = "N", description = "Parts in flight at once. Default: ${DEFAULT-VALUE}.")
-    int parallel = 8;
+    @Option(
+            names = "--parallel",
+            paramLabel = "N",
+            description = "Parts in flight at once. Default: 6 for each builder, from 8 to 32.")
+    @Nullable
+    Integer parallel;
 
     @Option(
             names = "--restart",
@@ -136,8 +141,9 @@ public final class UploadCommand extends TableCommand {
 
     @Override
     protected Exit run(Table table) throws IOException, InterruptedException {
-        long roomMegabytes = Math.min(Runtime.getRuntime().maxMemory() >> 21, Integer.MAX_VALUE >> 20);
-        if (parallel < 1 || partMegabytes < 1 || (parallel + 1L) * partMegabytes > roomMegabytes) {
+        long roomMegabytes = Transfer.Pace.roomBytes() >> 20;
+        int asked = requireNonNullElse(parallel, 1);
+        if (asked < 1 || partMegabytes < 1 || (asked + 1L) * partMegabytes > roomMegabytes) {
             throw new Failure(
                     Exit.USAGE,
                     "--parallel and --part-size must be at least 1, and the parts in flight must fit in "

@@ -18,12 +18,15 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -37,17 +40,27 @@ class SplitterTest {
             List.of("plain", "5\" nail", "\"two\nlines\"", "\"a;b\r\n\"\"c\"\";\n\"", "\"\"", "größe", "\"\r\"");
 
     @ParameterizedTest
-    @CsvSource({"1,false,false", "2,true,false", "3,false,true", "4,true,true"})
-    void partsHoldTheFilesRowsAndErrorsNameItsLines(int seed, boolean utf16, boolean gzip) throws IOException {
+    @CsvSource({"1,false,false", "2,true,false", "3,false,true", "4,true,true", "5,false,false"})
+    void partsHoldTheFilesRowsAndErrorsNameItsLines(int seed, boolean utf16, boolean gzip, @TempDir Path folder)
+            throws IOException {
         String rows = rows(new Random(seed));
-        byte[] bytes = (TOP + rows).getBytes(utf16 ? UTF_16 : UTF_8);
+        byte[] bytes = ((seed == 5 ? "\uFEFF" : "") + TOP + rows).getBytes(utf16 ? UTF_16 : UTF_8);
+        Path file = Files.write(folder.resolve("file"), bytes);
         List<CsvRecord> expected = parse(rows);
         int found = 0;
         int parts = 0;
         try (Splitter splitter = splitter(gzip ? gzip(bytes) : bytes, gzip)) {
             LineMap lines = splitter.lineMap();
             for (Part part; (part = splitter.next()) != null; parts++) {
-                lines.count(part);
+                long rowLines = Part.countLines(part.rows());
+                lines.note(part.number(), () -> rowLines);
+                assertThat(splitter.isVerbatim()).isEqualTo(!utf16 && !gzip);
+                if (splitter.isVerbatim()) {
+                    assertThat(text(part))
+                            .endsWith("\n" + new String(bytes, (int) part.offset(), (int) part.rowBytes(), UTF_8));
+                    assertThat(Part.countLines(file, part.offset(), part.rowBytes()))
+                            .isEqualTo(rowLines);
+                }
                 List<CsvRecord> records = parse(text(part));
                 assertThat(records.get(2).getFields()).containsExactly("sku", "long\nnote");
                 for (CsvRecord record : records.subList(3, records.size())) {

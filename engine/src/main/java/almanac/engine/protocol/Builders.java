@@ -40,6 +40,7 @@ public record Builders(Members members, Catalog catalog) {
     private boolean isFit(String builder) {
         return members.isWorthWaitingFor(builder)
                 && !members.isLeaving(builder)
+                && !members.isSlow(builder)
                 && isSound(builder)
                 && !Draining.includes(catalog, builder);
     }

@@ -5,7 +5,6 @@ import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.SkippedLines;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -28,7 +27,7 @@ public record CutPlan(int rowsFrom, String firstTop, String laterTop) {
             Slice text = input.poll(start.length);
             HeaderSearch search = new HeaderSearch(dialect, 1);
             Header header = text == null ? null : search.add(text, false);
-            if (text == null || header == null || header.doubt() != null || !isEndOf(start, text)) {
+            if (header == null || header.doubt() != null || !input.isVerbatim()) {
                 return Optional.empty();
             }
             return Optional.of(new CutPlan(
@@ -39,12 +38,5 @@ public record CutPlan(int rowsFrom, String firstTop, String laterTop) {
             // The whole file's refusal tells it.
             return Optional.empty();
         }
-    }
-
-    /** A byte-order mark is left out of the text, and may also have it decoded from another charset. */
-    private static boolean isEndOf(byte[] start, Slice text) {
-        return text.length() <= start.length
-                && Arrays.equals(
-                        start, start.length - text.length(), start.length, text.array(), text.from(), text.to());
     }
 }

@@ -108,6 +108,11 @@ public final class TextInput implements AutoCloseable {
         }
     }
 
+    /** Whether the text is the body's own bytes, but for a byte-order mark. It is known once there has been some text. */
+    public boolean isVerbatim() {
+        return unzipper == null && transcoder.isUtf8();
+    }
+
     /** The unzipped bytes read so far. */
     public long bytes() {
         return bytes;

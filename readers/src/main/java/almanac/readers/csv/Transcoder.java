@@ -40,6 +40,10 @@ final class Transcoder {
         return flawed;
     }
 
+    boolean isUtf8() {
+        return decoder != null && decoder.charset().equals(UTF_8);
+    }
+
     /** Those before the flaw, if there is one. */
     long lineBreaks() {
         return lineBreaks;

@@ -1,0 +1,3 @@
+# Midnight: short uploads pass long ones
+
+A model designed, wrote and measured this.
