@@ -3,22 +3,25 @@ package almanac.engine.build;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.copy.Capacity;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 
-/** The rule of {@code auto}: shards cost each lookup a hop, so only a file that gains much gets them. See journal/shard-lookups.md. */
+/**
+ * The rule of {@code auto}. Each further node that a lookup asks costs about as much as the lookup did, so a file gets no more
+ * shards than it gains from. See journal/shard-lookups.md.
+ */
 final class AutoShards {
-    /** From here on, the holders' links and cores take seconds over a whole copy. */
-    static final long LARGE_BYTES = 1L << 30;
+    /** A holder fetches and indexes this much in about a second. A file of up to twice as much stays whole. */
+    private static final long SHARD_BYTES = 512 << 20;
 
     private static final int MOST_SHARDS = 256;
 
-    /** A smaller file may stay whole, whatever the nodes have. */
+    /** A smaller file stays whole, whatever the nodes have. */
     private static final long SMALL_BYTES = 32 << 20;
 
-    /** A whole copy and its successor may take this part of a node's memory. */
+    /** A node's part of one file takes at most this part of its memory, since its successor and other tables need some too. */
     private static final int PART_OF_MEMORY = 4;
 
     /** How much more than an even share the fullest node may get. Finer shards would spread a lookup over more nodes. */
@@ -27,41 +30,50 @@ final class AutoShards {
     private AutoShards() {}
 
     /** @param bytes of a whole copy */
-    static int count(Placement placement, long bytes, int nodes, Supplier<Map<String, Capacity>> capacities) {
+    static int count(Placement placement, long bytes, int nodes, Supplier<Collection<Capacity>> capacities) {
         int copies = placement.copies();
-        // A file that is near the limit, or of which only a part has come, mustn't change its shards back and forth.
-        int had = placement.allShardings().stream()
-                .mapToInt(Sharding::count)
+        List<Integer> had = placement.allShardings().stream()
+                .map(Sharding::count)
                 .filter(count -> count > 1)
-                .reduce(1, (_, later) -> later);
-        long weight = had > 1 ? 2 * bytes : bytes;
-        if (weight <= SMALL_BYTES || (had == 1 && nodes <= copies)) {
+                .toList();
+        // A file that is near a limit, or of which only a part has come, mustn't change its shards back and forth.
+        long weight = had.isEmpty() ? bytes : 2 * bytes;
+        if (weight <= SMALL_BYTES) {
             return 1;
         }
-        if (weight < LARGE_BYTES && fitsWhole(weight, copies, capacities.get())) {
-            return 1;
+        if (nodes <= copies) {
+            // Every node gets all of it either way, and those that are away may return.
+            return placement.present().count();
         }
-        if (had > 1 && isEven(had, copies, nodes, UNEVEN * UNEVEN)) {
-            return had;
+        long room = roomOnSome(copies, capacities.get());
+        if (weight <= Math.min(room, 2 * SHARD_BYTES)) {
+            return 1;
         }
         int count = 2;
-        while (count < MOST_SHARDS && !isEven(count, copies, nodes, UNEVEN)) {
+        while (count < MOST_SHARDS && bytes / count > Math.min(room, SHARD_BYTES) && !isEven(count, copies, nodes)) {
             count *= 2;
         }
-        return count;
+        int wanted = count;
+        return had.stream()
+                .filter(other ->
+                        other <= 2 * wanted && (other >= wanted || (2 * other == wanted && bytes / other <= room)))
+                .max(Comparator.naturalOrder())
+                .orElse(wanted);
     }
 
-    private static boolean isEven(int count, int copies, int nodes, double uneven) {
-        int takers = Math.max(nodes, copies);
-        int most = Math.ceilDiv(count * copies, takers);
-        return (double) most * takers <= uneven * count * copies && (most < count || takers == copies);
+    /** Whether so many shards use the nodes about as well as more would. */
+    private static boolean isEven(int count, int copies, int nodes) {
+        int most = Math.ceilDiv(count * copies, nodes);
+        return most < count && (double) most * nodes <= UNEVEN * count * copies;
     }
 
-    private static boolean fitsWhole(long bytes, int copies, Map<String, Capacity> capacities) {
-        List<Long> rooms = capacities.values().stream()
+    /** What each of the best so many nodes has room for. */
+    private static long roomOnSome(int nodes, Collection<Capacity> capacities) {
+        return capacities.stream()
                 .map(node -> Math.min(node.freeBytes(), node.memoryBytes() / PART_OF_MEMORY))
                 .sorted(Comparator.reverseOrder())
-                .toList();
-        return rooms.isEmpty() || bytes <= rooms.get(Math.min(copies, rooms.size()) - 1);
+                .limit(nodes)
+                .min(Comparator.naturalOrder())
+                .orElse(Long.MAX_VALUE);
     }
 }

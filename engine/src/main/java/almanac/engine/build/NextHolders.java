@@ -30,7 +30,10 @@ public record NextHolders(Node node, TableName table) {
     public int choose(long bytes) {
         Placement placement = node.placement(table);
         Integer set = placement.shards();
-        int count = set != null ? set : AutoShards.count(placement, bytes, takers().size(), this::capacities);
+        int count = set != null
+                ? set
+                : AutoShards.count(
+                        placement, bytes, takers().size(), () -> capacities().values());
         prepare(count, bytes);
         return count;
     }

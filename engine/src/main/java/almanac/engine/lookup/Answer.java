@@ -9,6 +9,11 @@ public record Answer(long version, boolean stale, String copy, Schema schema, Ro
         return new Answer(version, stale, copy, schema, new Rows(bytes, rows.spans()));
     }
 
+    /** For only the keys at those places. */
+    public Answer at(int[] places) {
+        return new Answer(version, stale, copy, schema, rows.at(places));
+    }
+
     Answer withSchema(Schema equal) {
         return new Answer(version, stale, copy, equal, rows);
     }

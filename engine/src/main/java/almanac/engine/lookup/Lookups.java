@@ -33,8 +33,8 @@ public final class Lookups {
     /** More keys than this make a lookup heavy whatever their rows, since each may have to be read from the disk. */
     public static final int LIGHT_KEYS = 1024;
 
-    /** Each holder of a sharded table asks all that have the keys, so more of them would only repeat each other. */
-    private static final int MOST_ASKED = 3;
+    /** A shard that is out of reach holds up the lookups that were gathered with its keys for no longer than this. */
+    private static final long TOGETHER_MILLIS = 250;
 
     /** About what a task holds while it waits. */
     private static final int TASK_BYTES = 4 << 10;
@@ -45,6 +45,7 @@ public final class Lookups {
     private final Node node;
     private final @Nullable Copies copies;
     private final Rates rates;
+    private final Budget budget;
     private final Losses losses;
     private final Elders elders;
     private final AbsentTables absent;
@@ -57,6 +58,7 @@ public final class Lookups {
         this.node = node;
         this.copies = copies;
         this.rates = rates;
+        this.budget = budget;
         this.losses = new Losses(node.catalog());
         this.absent = new AbsentTables(
                 node.scheduler(),
@@ -114,11 +116,50 @@ public final class Lookups {
 
     /** After {@link #tryHere} has failed: the error for a missing table, if the node can say so at once. Any thread. */
     public @Nullable Problem tryAbsent(TableName table, int keys, long minVersion) {
-        Problem problem = minVersion == 0 ? absent.known(table) : null;
+        Problem problem = minVersion == 0 && shardedViewOf(table) == null ? absent.known(table) : null;
         if (problem != null) {
             rates.chargeKeys(table.tenant(), keys);
         }
         return problem;
+    }
+
+    /**
+     * After {@link #tryHere} has failed: one quick try at other nodes' shards, for the keys of many lookups together. The answer
+     * is empty if each must be submitted by itself after all. Null if this node has no copy that lacks only shards. Any thread.
+     */
+    public @Nullable CompletableFuture<Optional<Answer>> tryShards(TableName table, Keys keys, long minVersion) {
+        Copy copy = copies == null ? null : copies.get(table);
+        boolean stale = copy != null && requireNonNull(copies).isStale(copy);
+        TableView view = copy == null ? null : copy.view();
+        if (copy == null || view == null || view.isWhole() || !admits(copy, view, keys, minVersion)) {
+            return null;
+        }
+        Charge charge = budget.open(table.tenant());
+        CompletableFuture<Optional<Answer>> gathered = requireNonNull(own).gathered(copy, view, stale, keys, charge);
+        if (gathered == null) {
+            charge.close();
+            copy.prepaidKeys += keys.count();
+            return null;
+        }
+        CompletableFuture<Optional<Answer>> first = new CompletableFuture<>();
+        CompletableFuture<Void> timer = node.scheduler().timer(TOGETHER_MILLIS);
+        gathered.whenComplete((answer, failure) -> {
+            charge.close();
+            first.complete(failure == null ? answer : Optional.empty());
+            timer.complete(null);
+        });
+        timer.thenRun(() -> first.complete(Optional.empty()));
+        return first.thenApply(answer -> {
+            copy.prepaidKeys += answer.isEmpty() ? keys.count() : 0;
+            return answer;
+        });
+    }
+
+    /** Null unless this node's copy is loaded, and lacks shards. */
+    private @Nullable TableView shardedViewOf(TableName table) {
+        Copy copy = copies == null ? null : copies.get(table);
+        TableView view = copy == null ? null : copy.view();
+        return view == null || view.isWhole() ? null : view;
     }
 
     /** For keys that {@link #tryHere} answered in vain, and that will be looked up again. Any thread. */
@@ -216,6 +257,8 @@ public final class Lookups {
             own.wake(lookup.table());
         }
         long floor = copies == null ? 0 : copies.floor(lookup.table());
+        TableView passedOver = ownFirst ? null : shardedViewOf(lookup.table());
+        floor = Math.max(floor, passedOver == null ? 0 : passedOver.version());
         if (floor > lookup.minVersion()) {
             try {
                 Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, 0);
@@ -301,9 +344,6 @@ public final class Lookups {
         Collections.rotate(holders, node.id().hashCode());
         holders.sort(node.members().fitFirst(table.hashCode()));
         holders = node.members().liveFirst(holders);
-        if (holders.size() > MOST_ASKED && node.holders().isSharded(table)) {
-            holders.subList(MOST_ASKED, holders.size()).clear();
-        }
         if (holds && copies != null) {
             Copy copy = copies.get(table);
             Pointer pointer = node.pointer(table).value();

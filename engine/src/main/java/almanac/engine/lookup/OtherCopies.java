@@ -34,6 +34,9 @@ final class OtherCopies {
     /** A copy stops waiting this long before the end, so that its answer arrives in time. */
     private static final long WAY_BACK_MILLIS = 100;
 
+    /** Each copy asks all the holders of a shard, so after so many the others would only repeat that. */
+    private static final int MOST_LACKING_A_SHARD = 3;
+
     private static final long HEAVY_CALL_MILLIS = 60_000;
     private static final int FIRST_BYTES = 8 << 10;
     private static final int FIRST_BYTES_PER_KEY = 512;
@@ -44,6 +47,8 @@ final class OtherCopies {
     private final Allowance allowance;
     private final Charge charge;
     private final long tenantGeneration;
+    private final AtomicInteger lackingAShard = new AtomicInteger();
+
     /** The most telling of the reasons that copies gave. */
     private volatile @Nullable AlmanacException refusal;
     /** The holders that can't load their copies, since the store has lost files. */
@@ -165,6 +170,9 @@ final class OtherCopies {
                     long now = node.nowMillis();
                     lastAskedMillis.set(now);
                     unasked.decrementAndGet();
+                    if (lackingAShard.get() >= MOST_LACKING_A_SHARD) {
+                        throw ErrorCode.UNAVAILABLE.because("No holder of a shard answers.");
+                    }
                     return node.calls()
                             .send(holder, relayed(waitEndMillis - now, room), Math.max(1, endMillis - now))
                             .whenComplete((_, failure) -> note(holder, failure))
@@ -195,6 +203,9 @@ final class OtherCopies {
         if (failure != null && AlmanacException.unwrap(failure) instanceof AlmanacException e) {
             if (e.problem().details().containsKey(OwnCopies.DAMAGED)) {
                 damaged.add(holder);
+            }
+            if (e.problem().details().containsKey(OtherShards.OUT_OF_REACH)) {
+                lackingAShard.incrementAndGet();
             }
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 refusal = e;

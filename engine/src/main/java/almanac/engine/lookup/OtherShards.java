@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Members;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -17,10 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +29,26 @@ import org.jspecify.annotations.Nullable;
  * or fails, others for the same keys. Any thread: it takes no task, and goes on where the replies arrive.
  */
 final class OtherShards {
+    /** A detail of {@code UNAVAILABLE}: the copy is sound, but no holder of some shard answers it. */
+    static final String OUT_OF_REACH = "shard_out_of_reach";
+
     /** Several times what a holder in another zone takes. */
     private static final long HEAD_START_MILLIS = 10;
 
     private static final int KEYS_PER_MILLI = 100;
 
-    /** A holder that was late is asked last for this long. */
-    private static final long PASSED_OVER_MILLIS = 1000;
+    /** What a call that failed counts as. The holder is then asked last for about a second. */
+    private static final long FAILED_MILLIS = 100;
 
     /** It leaves the lookup the time to try another node, which may be in touch with the holders. */
     private static final long CALL_MILLIS = Lookups.MAX_WAIT_MILLIS / 2;
 
     private static final long HEAVY_CALL_MILLIS = 10_000;
 
+    private static final List<Boolean> FIRST_THEN_OTHERS = List.of(true, false);
+
     private final Node node;
-    private final Map<String, Long> lateUntilMillis = new ConcurrentHashMap<>();
+    private final Delays delays = new Delays();
 
     OtherShards(Node node) {
         this.node = node;
@@ -64,7 +69,15 @@ final class OtherShards {
         int[] shards = new int[call.keys().count()];
         Arrays.setAll(shards, key -> StripeSet.shardOf(partial.hash(key), sharding.count()));
         return gather(new Asking(call, sharding, shards, List.of(node.id())), charge)
-                .thenApply(rows -> rows.map(partial::finish));
+                .handle((rows, failure) -> {
+                    if (failure == null) {
+                        return rows.map(partial::finish);
+                    }
+                    throw AlmanacException.unwrap(failure) instanceof AlmanacException e
+                                    && e.code() == ErrorCode.UNAVAILABLE
+                            ? e.with(OUT_OF_REACH, true)
+                            : new CompletionException(failure);
+                });
     }
 
     /**
@@ -112,26 +125,36 @@ final class OtherShards {
         String holder = share.holder();
         Asking rest = all.only(share.places(), holder);
         ShardCall call = rest.call();
-        // If even the best is late, all are busy or on their disks, and asking twice would make that worse.
-        long headStartMillis = isLate(holder) && node.members().isLive(holder)
-                ? OtherCopies.HEAD_START_MILLIS
-                : HEAD_START_MILLIS + call.keys().count() / KEYS_PER_MILLI;
-        return Hedged.first(node.scheduler(), List.of(true, false), headStartMillis, isFirst -> {
+        // It is the quickest, so if it is slow then all are busy or on their disks, and asking twice would make that
+        // worse.
+        long startMillis = node.nowMillis();
+        long headStartMillis = Math.min(
+                OtherCopies.HEAD_START_MILLIS,
+                HEAD_START_MILLIS + call.keys().count() / KEYS_PER_MILLI + 2 * delays.of(holder, startMillis));
+        return Hedged.first(node.scheduler(), FIRST_THEN_OTHERS, headStartMillis, isFirst -> {
             if (isFirst) {
-                return ask(holder, call);
+                return ask(holder, call, startMillis);
             }
-            lateUntilMillis.put(holder, node.nowMillis() + PASSED_OVER_MILLIS);
+            noteDelay(holder, call, startMillis, 0);
             return gather(rest, charge);
         });
     }
 
-    private CompletableFuture<Optional<Rows>> ask(String holder, ShardCall call) {
+    private CompletableFuture<Optional<Rows>> ask(String holder, ShardCall call, long startMillis) {
         long millis = !node.members().isLive(holder)
                 ? OtherCopies.HEAD_START_MILLIS
                 : call.isLight() ? CALL_MILLIS : HEAVY_CALL_MILLIS;
         return node.calls()
                 .sendAtOnce(holder, call.encode(), call.isLight(), millis)
-                .thenApply(ShardCall::rowsIn);
+                .thenApply(ShardCall::rowsIn)
+                .whenComplete(
+                        (_, failure) -> noteDelay(holder, call, startMillis, failure == null ? 0 : FAILED_MILLIS));
+    }
+
+    /** A heavy call's time says little of the holder. */
+    private void noteDelay(String holder, ShardCall call, long startMillis, long leastMillis) {
+        long now = node.nowMillis();
+        delays.note(holder, Math.max(leastMillis, call.isLight() ? now - startMillis : 0), now);
     }
 
     /** Null if a shard has no holder left to ask. Each node starts at another shard, so that all holders get work. */
@@ -141,13 +164,14 @@ final class OtherShards {
         for (int shard : asking.shards()) {
             open.set(shard);
         }
+        long nowMillis = node.nowMillis();
         List<Share> shares = new ArrayList<>();
         for (int shard = Math.floorMod(node.id().hashCode(), sharding.count()); !open.isEmpty(); ) {
             shard = open.nextSetBit(shard) < 0 ? open.nextSetBit(0) : open.nextSetBit(shard);
             String best = null;
             long bestCost = Long.MAX_VALUE;
             for (String holder : sharding.holdersOf(shard)) {
-                long cost = asking.tried().contains(holder) ? Long.MAX_VALUE : cost(holder, asking, open);
+                long cost = asking.tried().contains(holder) ? Long.MAX_VALUE : cost(holder, asking, open, nowMillis);
                 if (cost < bestCost) {
                     best = holder;
                     bestCost = cost;
@@ -163,25 +187,16 @@ final class OtherShards {
         return shares;
     }
 
-    /** A sound holder comes first, then one in this zone, then the one with the most of the shards, then this node's favourite. */
-    private long cost(String holder, Asking asking, BitSet open) {
+    /** A sound and quick holder comes first, then one in this zone, then the one with the most of the shards, then this node's favourite. */
+    private long cost(String holder, Asking asking, BitSet open, long nowMillis) {
         Members members = node.members();
-        int doubt = !members.isLive(holder)
-                ? 3
-                : isLate(holder) ? 2 : members.isFitFor(holder, asking.call().set()) ? 0 : 1;
+        long doubt = (members.isLive(holder) ? 0 : 1 << 16)
+                + 2L * delays.rankOf(holder, nowMillis)
+                + (members.isFitFor(holder, asking.call().set()) ? 0 : 1);
         boolean isNear = members.zoneOf(holder).equals(members.zoneOf(node.id()));
         int lacking = open.length() - heldAmong(open, holder, asking.sharding()).cardinality();
         int favour = (holder.hashCode() * 0x9E3779B9 + node.id().hashCode()) * 0x85EBCA6B >>> 16;
-        return (long) doubt << 40 | (isNear ? 0 : 1L << 32) | (long) lacking << 16 | favour;
-    }
-
-    private boolean isLate(String holder) {
-        Long until = lateUntilMillis.get(holder);
-        if (until != null && until <= node.nowMillis()) {
-            lateUntilMillis.remove(holder, until);
-            return false;
-        }
-        return until != null;
+        return doubt << 40 | (isNear ? 0 : 1L << 32) | (long) lacking << 16 | favour;
     }
 
     private static BitSet heldAmong(BitSet shards, String holder, Sharding sharding) {

@@ -44,6 +44,23 @@ public record Rows(byte[] bytes, long[] spans) {
         return found(index) ? Cells.decode(bytes, start(index), end(index)) : null;
     }
 
+    /** Those at some places, in an array of their own. */
+    public Rows at(int[] places) {
+        int size = 0;
+        for (int place : places) {
+            size += found(place) ? Span.length(spans[place]) : 0;
+        }
+        Rows some = new Rows(new byte[size], new long[places.length]);
+        for (int index = 0, position = 0; index < places.length; index++) {
+            int place = places[index];
+            int length = found(place) ? Span.length(spans[place]) : 0;
+            System.arraycopy(bytes, found(place) ? start(place) : 0, some.bytes, position, length);
+            some.spans[index] = found(place) ? Span.of(position, length) : Span.ABSENT;
+            position += length;
+        }
+        return some;
+    }
+
     /** As {@link Keys#encode}. */
     public void encode(Encoder out) {
         ByteBuffer numbers = ByteBuffer.allocate(Long.BYTES * spans.length).order(ByteOrder.LITTLE_ENDIAN);

@@ -88,8 +88,9 @@ final class ReadCommands {
                 isLarge |= !part.isSettled()
                         && !read.asker().takesAnyOrder()
                         && engine.lookups().isHere(table, part.minVersion);
-                CompletableFuture<?> first =
-                        part.isSettled() ? CompletableFuture.completedFuture(part) : ask(part, waitEndNanos, allowance);
+                CompletableFuture<?> first = part.isSettled()
+                        ? CompletableFuture.completedFuture(part)
+                        : await(part, waitEndNanos, allowance, charge);
                 // Rows that are asked for again take the place of the first, and don't add to the reply's size.
                 Supplier<CompletableFuture<?>> again = () ->
                         ask(part, waitEndNanos, new Allowance(engine.node().scheduler(), charge));
@@ -104,7 +105,20 @@ final class ReadCommands {
         return new Session.Later(reply, reads.keyCount(), isLarge, charge);
     }
 
-    private CompletableFuture<?> ask(Part part, long waitEndNanos, Allowance allowance) {
+    /** Takes the rows that are coming, or else asks for them. */
+    private CompletableFuture<?> await(Part part, long waitEndNanos, Allowance allowance, Charge charge) {
+        return part.coming == null
+                ? ask(part, waitEndNanos, allowance)
+                : part.coming.thenCompose(answer -> {
+                    part.answer =
+                            answer.filter(rows -> charge.tryAdd(rows.bytes())).orElse(null);
+                    return part.answer != null
+                            ? CompletableFuture.completedFuture(part)
+                            : ask(part, waitEndNanos, allowance);
+                });
+    }
+
+    private CompletableFuture<Part> ask(Part part, long waitEndNanos, Allowance allowance) {
         long waitMillis = Math.max(0, Math.ceilDiv(waitEndNanos - System.nanoTime(), 1_000_000));
         Lookups.Lookup lookup =
                 new Lookups.Lookup(requireNonNull(part.table.name), part.keys(), part.minVersion, waitMillis);

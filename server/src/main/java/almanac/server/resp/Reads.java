@@ -14,6 +14,8 @@ import almanac.server.http.Failures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,10 @@ final class Reads {
 
         @Nullable
         Problem problem;
+
+        /** Its rows, if they have been asked of other nodes' shards along with other commands'. Empty if that came to nothing. */
+        @Nullable
+        CompletableFuture<Optional<Answer>> coming;
 
         private Part(AskedTable table, Reads of) {
             this.table = table;
@@ -210,7 +216,7 @@ final class Reads {
         long bytes = 0;
         for (Part part : parts) {
             TableName table = part.table.name;
-            if (table == null || part.count == 0 || bytes > Limits.LIGHT_BYTES) {
+            if (table == null || part.count == 0 || part.coming != null || bytes > Limits.LIGHT_BYTES) {
                 continue;
             }
             try {
@@ -226,21 +232,55 @@ final class Reads {
         }
     }
 
+    /** After {@link #probe}: asks for each sharded table's keys at once, however many commands they are of. */
+    void askShards(Lookups lookups) {
+        for (Part part : parts) {
+            TableName table = part.table.name;
+            if (table != null && part.count > 1 && commands.size() > 1 && !part.isSettled()) {
+                try {
+                    part.coming = lookups.tryShards(table, part.keys(), part.minVersion);
+                } catch (RuntimeException failure) {
+                    part.problem = Failures.problemOf(failure);
+                }
+            }
+        }
+    }
+
+    /** Hands one of its commands, by itself, its own rows of those that are coming. For one that is put off they might be too old. */
+    private void share(Read read, Reads alone) {
+        for (int first = 0; first < alone.keyCount; first++) {
+            CompletableFuture<Optional<Answer>> all = partOf(read.firstKey() + first).coming;
+            Part own = alone.partOf(first);
+            if (all != null && own.coming == null) {
+                int[] places = new int[own.count];
+                for (int key = first; key < alone.keyCount; key++) {
+                    if (alone.partOf(key).equals(own)) {
+                        places[alone.placeOf(key)] = placeOf(read.firstKey() + key);
+                    }
+                }
+                own.coming = all.thenApply(answer -> answer.map(rows -> rows.at(places)));
+            }
+        }
+    }
+
     /** One of its commands by itself, not yet probed. What was found for it here no longer counts against a rate. */
-    Reads only(Read read, Lookups lookups) {
+    Reads only(Read read, Lookups lookups, boolean runsAtOnce) {
         int keys = read.endKey() - read.firstKey();
         Reads alone = new Reads(keys, keyStart(read.endKey()) - keyStart(read.firstKey()));
         for (int key = read.firstKey(); key < read.endKey(); key++) {
             Part part = partOf(key);
             Part own = alone.partFor(part.table, read.minVersion());
             alone.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
-            if (part.answer != null) {
+            if (part.answer != null || (part.coming != null && !runsAtOnce)) {
                 lookups.giveBack(requireNonNull(part.table.name), 1);
             }
         }
         alone.commands.add(new Read(
                 read.asker(), read.grant(), read.form(), read.resp3(), read.minVersion(), read.fields(), 0, keys));
         alone.closeParts();
+        if (runsAtOnce) {
+            share(read, alone);
+        }
         return alone;
     }
 

@@ -273,7 +273,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean mayRun() {
-        return !ending && isKeepingUp() && !isSpent();
+        return !ending && mayRunNow();
+    }
+
+    /** Whether a command would not be put off. */
+    boolean mayRunNow() {
+        return isKeepingUp() && !isSpent();
     }
 
     private boolean isSpent() {
@@ -320,7 +325,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void runOrPutOff(Supplier<Session.@Nullable Later> command) {
-        if (isKeepingUp() && !isSpent()) {
+        if (mayRunNow()) {
             reply(command);
         } else {
             putOff.add(command);

@@ -95,11 +95,12 @@ final class Turn {
     void answerGathered() {
         if (!gathered.commands.isEmpty()) {
             gathered.probe(lookups);
+            gathered.askShards(lookups);
             long nowNanos = System.nanoTime();
             for (Read read : gathered.commands) {
                 RespConnection asker = read.asker();
                 if (!asker.isKeepingUp() || !mayBeAnswered(read) || !answerWhole(read, nowNanos)) {
-                    Reads alone = gathered.only(read, lookups);
+                    Reads alone = gathered.only(read, lookups, asker.mayRunNow());
                     alone.parts.forEach(part -> lookedAnew.add(new Asked(asker, part.table.name)));
                     asker.runAlone(alone);
                 }
