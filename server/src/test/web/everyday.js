@@ -298,6 +298,33 @@ export function everyday() {
     await see("The edit will be kept.");
   });
 
+  it("edits one column's rule, keeps the others' exactly, and shows why an edit breaks it", async () => {
+    await openTable();
+    await tab("Settings");
+    await button("Change the rule for tier").click();
+    await page.getByLabel("Must not be empty").check();
+    await page.getByLabel("Allowed values").fill("gold\n<b>tin</b>\n");
+    await cluster.call("PATCH", table, { rules: { team: { type: "integer", max: "9007199254740993" } } });
+    await button("Save the rule").click();
+    await see("Not empty. One of gold, <b>tin</b>");
+    await see("A whole number. At most 9007199254740993");
+    await page.getByLabel("Most keys that a file may remove").fill("5");
+    await button("Save").click();
+    await see("Settings saved");
+    assert.equal((await cluster.call("GET", table)).settings.max_removed_percent, 5);
+
+    await button("Change the rule for team").click();
+    await cluster.call("PATCH", table, { rules: { team: { required: true }, tier: { one_of: ["gold"] } } });
+    await page.getByLabel("At least").fill("1");
+    await button("Save the rule").click();
+    await see("Someone has changed this rule to “Not empty”");
+    await button("Cancel").click();
+    await tab("Rows");
+    await typeInto("gold", "lead");
+    await press("Enter");
+    await see(/must be one of/);
+  });
+
   it("reads a feed with comments, padding and no header, and shows the new table's key and columns", async () => {
     await visit("#/", writeToken);
     await button("New table").waitFor();

@@ -49,3 +49,7 @@ gaps = pd.DataFrame(dict(k=range(4), first=pd.Categorical([7, None, None, None])
 for version in (1, 2):
     fastparquet.writer.DATAPAGE_VERSION = version
     fastparquet.write(f"fastparquet-gaps-v{version}.parquet", gaps, row_group_offsets=2, stats=False)
+
+hosts = pd.DataFrame(dict(team=["red", "blue", "red"], host=["a", "b", "c"], port=[1, 2, 3]))
+hosts.set_index("host").to_parquet("pandas-index.parquet")
+hosts.iloc[[2, 0, 1]].to_parquet("pandas-unnamed-index.parquet")

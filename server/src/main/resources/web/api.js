@@ -61,10 +61,17 @@ export class OutcomeUnknown extends Error {
   }
 }
 
+/**
+ * A rule's bounds stay text, since they may have more digits than a number holds here.
+ * @type {(name: string, value: unknown, context?: {source: string}) => unknown}
+ */
+const exactBounds = (name, value, context) =>
+  typeof value === "number" && (name === "min" || name === "max") ? (context?.source ?? `${value}`) : value;
+
 /** @param {string} text */
 function jsonOf(text) {
   try {
-    return JSON.parse(text);
+    return JSON.parse(text, text.includes('"rules":{"') ? exactBounds : undefined);
   } catch {
     return undefined;
   }

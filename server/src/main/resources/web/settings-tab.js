@@ -1,10 +1,11 @@
-// The Settings tab: the number of copies, the defaults of uploads, erasing the history, and dropping the table.
+// The Settings tab: the number of copies, the defaults of uploads, the rules, erasing the history, and dropping the table.
 
 import { hasCode, write } from "./api.js";
 import { confirm, confirmByName } from "./dialogs.js";
 import { actions, button, element, emptyState, paragraph, plainTable, tableRow } from "./dom.js";
 import { checkbox, choice, field, form, input, select } from "./forms.js";
 import { guardAgainstLeaving } from "./leaving.js";
+import { rulesCard } from "./rules.js";
 import { State, state } from "./store.js";
 import { inTurn } from "./timing.js";
 import { toast, toastError } from "./toasts.js";
@@ -23,6 +24,7 @@ const LABELS = {
   on_clash: "When an edit and a file clash",
   settle_hours: "Hours until an edit settles",
   allow_shrink: "Allow files with far fewer rows",
+  max_removed_percent: "Most keys that a file may remove, in percent",
   overwrite_edits: "Uploads replace earlier edits by default",
 };
 
@@ -57,7 +59,12 @@ export class SettingsTab extends State {
    * @param {Settings} settings
    */
   #fields(settings) {
-    const stored = { ...settings, copies: `${settings.copies}`, settle_hours: `${settings.settle_hours}` };
+    const stored = {
+      ...settings,
+      copies: `${settings.copies}`,
+      settle_hours: `${settings.settle_hours}`,
+      max_removed_percent: `${settings.max_removed_percent ?? ""}`,
+    };
     const lastOf = (/** @type {Change[]} */ changes, /** @type {Name} */ name) =>
       changes.findLast((change) => change.name === name);
     const untouched = (/** @type {Name} */ name) => lastOf(this.#saving.underWay, name)?.own ?? stored[name];
@@ -114,6 +121,11 @@ export class SettingsTab extends State {
           input(fields, "settle_hours", { type: "number", min: 0, step: "any", required: true }),
           "Once files have agreed with an edit for this long, it ends, and the cell follows the file again.",
         ),
+        field(
+          LABELS.max_removed_percent,
+          input(fields, "max_removed_percent", { type: "number", min: 0, max: 100, step: "any" }),
+          "Leave it empty for no limit.",
+        ),
         choice(
           checkbox(fields, "allow_shrink"),
           LABELS.allow_shrink,
@@ -126,6 +138,7 @@ export class SettingsTab extends State {
         ),
         actions(element("button", "primary", "Save")),
       ),
+      rulesCard(table, table.description),
       card("Purging erases the history and the rows that were deleted. Today's rows stay.", "Purge history", purge),
       card(
         "Dropping the table makes its lookups fail at once. While its history lasts, it can be restored.",
@@ -144,7 +157,7 @@ export class SettingsTab extends State {
  */
 async function send(table, changes) {
   const asStored = (/** @type {Name} */ name, /** @type {unknown} */ shown) =>
-    name === "copies" || name === "settle_hours" ? Number(shown) : shown;
+    shown === "" ? null : ["copies", "settle_hours", "max_removed_percent"].includes(name) ? Number(shown) : shown;
   const body = Object.fromEntries(changes.map(({ name, own }) => [name, asStored(name, own)]));
   const known = Object.fromEntries(changes.map(({ name, seen }) => [name, asStored(name, seen)]));
   for (let isSaved = changes.length === 0; ; ) {
@@ -174,7 +187,7 @@ async function send(table, changes) {
  */
 function prefersOwn(table, names, theirs, own) {
   /** @type {Record<string, string | undefined>} */
-  const words = { true: "Yes", false: "No", ...ON_CLASH };
+  const words = { null: "No limit", true: "Yes", false: "No", ...ON_CLASH };
   const spell = (/** @type {unknown} */ value) => words[`${value}`] ?? `${value}`;
   const lines = names.map((name) => tableRow(name, LABELS[name], spell(theirs[name]), spell(own[name])));
   return confirm({ title: "Someone changed these settings too", table, accept: "Save mine" }, () =>

@@ -56,6 +56,16 @@ interface Description {
   copies: { node: string; version: number | null; shards: number[] }[];
   settings: Settings;
   settings_tag: string;
+  rules: Record<string, Rule>;
+}
+
+interface Rule {
+  required?: boolean;
+  type?: string;
+  min?: string;
+  max?: string;
+  one_of?: string[];
+  max_length?: number;
 }
 
 interface Settings {
@@ -64,6 +74,7 @@ interface Settings {
   on_clash: string;
   settle_hours: number;
   allow_shrink: boolean;
+  max_removed_percent: number | null;
 }
 
 interface RowPage {

@@ -43,6 +43,8 @@ public record Footer(List<Column> columns, List<Group> groups) {
         long start = end - lengthIn(file);
         FileMetaData stated = new FileRange(file, start, end).read(new FileMetaData(), end - start, "its footer");
         List<Column> columns = columnsOf(stated.getSchema());
+        List<Integer> order =
+                PandasIndex.order(stated, columns.stream().map(Column::name).toList());
         List<Group> groups = new ArrayList<>();
         long rows = 0;
         long bytes = 0;
@@ -53,8 +55,8 @@ public record Footer(List<Column> columns, List<Group> groups) {
             Limits.checkUpload(group.getNum_rows(), 0);
             rows += group.getNum_rows();
             if (group.getNum_rows() > 0) {
-                List<Chunk> chunks = group.getColumns().stream()
-                        .map(chunk -> chunkOf(chunk, group.getNum_rows(), start))
+                List<Chunk> chunks = order.stream()
+                        .map(position -> chunkOf(group.getColumns().get(position), group.getNum_rows(), start))
                         .toList();
                 bytes += chunks.stream()
                         .mapToLong(chunk -> chunk.end - chunk.start)
@@ -66,7 +68,7 @@ public record Footer(List<Column> columns, List<Group> groups) {
             throw FileRange.damaged("its row groups don't add up to it");
         }
         Limits.checkUpload(rows, 0);
-        return new Footer(columns, groups);
+        return new Footer(order.stream().map(columns::get).toList(), groups);
     }
 
     public List<String> names() {

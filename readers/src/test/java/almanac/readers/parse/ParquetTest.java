@@ -79,6 +79,13 @@ class ParquetTest {
     }
 
     @Test
+    void namedIndexOfPandasComesFirstAsInItsCsv() throws IOException {
+        assertThat(parse(file("pandas-index.parquet")).rows().getFirst()).containsExactly("a", "red", "1");
+        assertThat(parse(file("pandas-unnamed-index.parquet")).rows().getFirst())
+                .containsExactly("red", "c", "3", "2");
+    }
+
+    @Test
     void zerosAfterAPageWithNullsAreNotTakenForDamage() throws IOException {
         assertThat(parse(file("fastparquet-categories.parquet")).rows())
                 .isEqualTo(IntStream.range(0, 20)

@@ -1,0 +1,151 @@
+// What new cells of each column must be like: the list on the Settings tab, and the dialog that changes one column's.
+
+import { hasCode, write } from "./api.js";
+import { confirm } from "./dialogs.js";
+import { actions, aside, button, element, paragraph, plainTable, tableRow } from "./dom.js";
+import { checkbox, choice, field, input, select } from "./forms.js";
+import { state } from "./store.js";
+import { toast } from "./toasts.js";
+
+/** @typedef {import("./table.js").Table} Table */
+
+/** @type {Record<string, string>} */
+const TYPES = {
+  "": "Any text",
+  integer: "A whole number",
+  number: "A number",
+  boolean: "True or false",
+  timestamp: "A date or a time",
+  ip: "An IP address",
+};
+
+const isNumeric = (/** @type {string} */ type) => type === "integer" || type === "number";
+
+/** A column's name is a user's text, so it may be that of a property which every object has. */
+const ruleOf = (/** @type {Description} */ { rules }, /** @type {string} */ column) =>
+  new Map(Object.entries(rules)).get(column) ?? {};
+
+/** @param {Rule} rule */
+function inWords({ required, type, min, max, one_of, max_length }) {
+  return [
+    required && "Not empty",
+    type && TYPES[type],
+    min !== undefined && `At least ${min}`,
+    max !== undefined && `At most ${max}`,
+    one_of && `One of ${one_of.join(", ")}`,
+    max_length !== undefined && `Up to ${max_length} characters`,
+  ]
+    .filter(Boolean)
+    .join(". ");
+}
+
+/**
+ * @param {Table} table
+ * @param {Description} description
+ */
+export function rulesCard(table, description) {
+  const line = (/** @type {string} */ column) =>
+    tableRow(
+      column,
+      element("strong", {}, column),
+      inWords(ruleOf(description, column)) || aside("anything"),
+      actions(
+        button("Change", () => change(table, column, ruleOf(description, column)), {
+          class: "quiet",
+          "aria-label": `Change the rule for ${column}`,
+        }),
+      ),
+    );
+  return element(
+    "div",
+    "card stack",
+    paragraph("A file or an edit that breaks a rule is refused. Rows that are there already aren't checked."),
+    plainTable(["Column", "Rule", ""], description.columns.map(line)),
+  );
+}
+
+/**
+ * @param {Table} table
+ * @param {string} column
+ * @param {Rule} seen
+ */
+async function change(table, column, seen) {
+  const choices = seen.one_of?.join("\n") ?? "";
+  const typed = state({
+    required: seen.required ?? false,
+    type: seen.type ?? "",
+    min: seen.min ?? "",
+    max: seen.max ?? "",
+    choices,
+    length: `${seen.max_length ?? ""}`,
+  });
+  const wanted = () => ({
+    ...(typed.required && { required: true }),
+    ...(typed.type && { type: typed.type }),
+    ...(isNumeric(typed.type) && typed.min.trim() && { min: typed.min.trim() }),
+    ...(isNumeric(typed.type) && typed.max.trim() && { max: typed.max.trim() }),
+    ...(typed.choices.trim() && {
+      one_of: typed.choices === choices ? seen.one_of : typed.choices.split("\n").filter(Boolean),
+    }),
+    ...(typed.length && { max_length: Number(typed.length) }),
+  });
+  const onInput = (/** @type {{currentTarget: {value: string}}} */ { currentTarget }) => {
+    typed.choices = currentTarget.value;
+  };
+  const question = {
+    title: `Rule for ${column}`,
+    table,
+    accept: "Save the rule",
+    action: () => save(table, column, seen, wanted()),
+  };
+  const isSaved = await confirm(question, () => [
+    choice(checkbox(typed, "required"), "Must not be empty", "An empty cell passes everything below."),
+    field("Kind of value", select(typed, "type", TYPES)),
+    isNumeric(typed.type) && [
+      field("At least", input(typed, "min", { inputMode: "decimal" })),
+      field("At most", input(typed, "max", { inputMode: "decimal" })),
+    ],
+    field(
+      "Allowed values",
+      element("textarea", { value: typed.choices, rows: 3, onInput }),
+      "One on each line. None allows all.",
+    ),
+    field("Most characters", input(typed, "length", { type: "number", min: 0 })),
+  ]);
+  if (isSaved) toast("Rule saved");
+}
+
+/**
+ * The request replaces all rules, so it carries the other columns' as they are now.
+ * @param {Table} table
+ * @param {string} column
+ * @param {Rule} seen
+ * @param {object} rule
+ */
+async function save(table, column, seen, rule) {
+  for (;;) {
+    await table.refresh();
+    const { description } = table;
+    if (table.failure || !description) throw table.failure ?? new Error("The table has been dropped.");
+    const present = ruleOf(description, column);
+    if (inWords(present) === inWords(rule)) return;
+    if (inWords(present) !== inWords(seen)) {
+      throw new Error(
+        `Someone has changed this rule to “${inWords(present) || "anything"}”. Cancel, and open it again.`,
+      );
+    }
+    const others = Object.entries(description.rules).filter(([name]) => name !== column);
+    const rules = Object.fromEntries(Object.keys(rule).length > 0 ? [...others, [column, rule]] : others);
+    try {
+      await write("PATCH", table.path, {
+        body: { rules },
+        headers: { "If-Match": description.settings_tag },
+        expects: "copies",
+      });
+      await table.refresh();
+      return;
+    } catch (error) {
+      if (!hasCode(error, "settings_changed")) throw error;
+    }
+  }
+}
