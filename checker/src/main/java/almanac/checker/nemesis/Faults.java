@@ -33,6 +33,10 @@ final class Faults {
             case S3_FROZEN -> disturbS3(kind, S3Relay.Mode.FROZEN);
             case S3_CUTS -> disturbS3(kind, S3Relay.Mode.CUTS);
             case S3_THROTTLED -> disturbS3(kind, S3Relay.Mode.THROTTLED);
+            case SLOW -> slow(scene.oneOf("pointer", "store", "commit", "build", "serve"));
+            case KILL_MOST -> new DoubleFaults(scene).killMost();
+            case BESIDE_LOST -> new DoubleFaults(scene).besideLost();
+            case RESTART_IN_OUTAGE -> new DoubleFaults(scene).restartCopyInOutage();
             case HEAVY_TENANT -> new HeavyTenant(scene).run();
             case PURGE -> new ErasureFaults(scene).purge();
             case DELETE_TENANT -> new ErasureFaults(scene).deleteTenant();
@@ -212,6 +216,13 @@ final class Faults {
         local.signal(node, "CONT");
     }
 
+    /** It runs for 20 ms in each 220, and so is never silent for long enough to be taken for dead. */
+    private void slow(Node node) throws IOException, InterruptedException {
+        long start = scene.nowMicros();
+        local.stutter(node, Duration.ofSeconds(25));
+        scene.note(Kind.SLOW.label(), List.of(node), start);
+    }
+
     /** Again and again, so that files which the node has just fetched or verified are hit too. */
     private void damage(Path folder) throws IOException, InterruptedException {
         if (!Files.isDirectory(folder)) {
@@ -238,6 +249,11 @@ final class Faults {
             case FLIP -> Damage.inflict(folder, new Random(scene.random().nextLong()));
             case POINTERS_DOWN, STORES_DOWN -> scene.sleep(7000, 9000); // Long enough for copies to turn stale.
             default -> scene.sleep(0, 1500);
+        }
+        // Only after a reboot is there a cold start.
+        if (List.of(Kind.KILL_ALL, Kind.POINTERS_DOWN, Kind.STORES_DOWN).contains(kind)
+                && scene.random().nextBoolean()) {
+            local.forgetProofs(victims);
         }
         for (Node node : victims) {
             local.start(node);

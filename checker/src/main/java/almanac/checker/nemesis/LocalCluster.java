@@ -285,6 +285,33 @@ public final class LocalCluster implements AutoCloseable {
         signal(process(node), signal);
     }
 
+    void stutter(Node node, Duration time) throws IOException, InterruptedException {
+        String script = "while ((SECONDS < $1)); do kill -STOP $0; sleep 0.2; kill -CONT $0; sleep 0.02; done";
+        run(List.of(
+                "bash",
+                "-c",
+                script, Long.toString(process(node).pid()), Long.toString(time.toSeconds())));
+    }
+
+    /** What a reboot takes from stopped nodes: the notes in memory that link to their folders. */
+    void forgetProofs(List<Node> nodes) throws IOException, InterruptedException {
+        List<Path> folders = nodes.stream()
+                .map(node -> node.folder().toAbsolutePath().normalize())
+                .toList();
+        try (DirectoryStream<Path> all =
+                Files.newDirectoryStream(Path.of("/dev/shm/almanac-" + Files.getAttribute(folder, "unix:uid")))) {
+            for (Path proofs : all) {
+                try {
+                    if (folders.contains(Files.readSymbolicLink(proofs.resolve("folder")))) {
+                        run(List.of("rm", "-rf", proofs.toString()));
+                    }
+                } catch (NoSuchFileException _) {
+                    // Another cluster's, which has just come or gone.
+                }
+            }
+        }
+    }
+
     /** The process may end at any moment, so the signal may miss. */
     void signal(ProcessHandle process, String signal) throws IOException, InterruptedException {
         if (process.isAlive()) {

@@ -201,16 +201,16 @@ final class Outages {
                 .toList();
         Map<String, List<Long>> stalls = new TreeMap<>();
         for (Fault fault : faults) {
+            long stall = tables.stream()
+                    .mapToLong(times -> longestGap(times, fault))
+                    .max()
+                    .orElse(0);
+            if (stall > TARGET_MICROS) {
+                report.remark("Edits stalled for %.1f s: %s".formatted(stall / 1e6, fault));
+            }
             if (fault.nodes().size() == 1) {
-                long stall = tables.stream()
-                        .mapToLong(times -> longestGap(times, fault))
-                        .max()
-                        .orElse(0);
                 String role = fault.nodes().getFirst().replaceFirst("-?[0-9]+$", "");
                 stalls.computeIfAbsent(role, _ -> new ArrayList<>()).add(stall);
-                if (stall > TARGET_MICROS) {
-                    report.remark("Edits stalled for %.1f s: %s".formatted(stall / 1e6, fault));
-                }
             }
         }
         stalls.forEach((role, micros) -> {
