@@ -100,6 +100,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Planned stops, and changing the pointer nodes under load](planned-changes.md)
 - [Members in the map, and replacing lost nodes](members.md)
 - [Proof that a disk isn't old](proof.md)
+- [Slow is a fault, and starting without a map](slow-nodes.md)
+- [A backup that follows](following-backup.md)
 - [Nodes that come back at new addresses](new-addresses.md)
 - [Zones, and stopping behind a balancer](zones.md)
 - [TLS](tls.md)
