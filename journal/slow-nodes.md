@@ -18,7 +18,8 @@ A node's *delay* is the median of fifteen samples: how late a task wakes from a 
 
 - A round trip alone misses a node that is stopped in turns, since it sends its pings only while it runs.
 - A sleep of fixed length falls into step with such pauses, so the lengths vary.
-- The lateness of a bare thread would miss a starved one, because the kernel favours threads that have slept.
+- The first version counted the wait behind the node's own tasks in full. On four saturated cores, nodes that were merely the busiest then called themselves slow six times in five minutes.
+  That wait now counts a sixteenth. It can't be left out, since the kernel wakes a starved node's sleeping threads promptly.
 - Subtracting the best round trip keeps a distant zone from counting as slow.
 
 It is slow when that delay has been over 20 ms, and over four times the median of the nodes that could take its work, for 2.5 s. That wait lets the peers' reports arrive, so nothing moves when all turn slow together.

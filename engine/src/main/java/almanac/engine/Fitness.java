@@ -21,6 +21,7 @@ final class Fitness implements Members.Self {
     private final boolean commits;
     private final BooleanSupplier hasLoaded;
     private @Nullable Long fitSinceMillis;
+    private long slowAtMillis = Long.MIN_VALUE;
     private int mostPercentage = Members.ALL;
 
     Fitness(Node node, boolean commits, BooleanSupplier hasLoaded) {
@@ -44,13 +45,14 @@ final class Fitness implements Members.Self {
                 || (savesFiles() && !node.store().seemsWritable())) {
             return Math.min(mostPercentage, Members.CUT_OFF);
         }
-        if (fitSinceMillis == null
-                || !hasLoaded.getAsBoolean()
-                || node.members().isSlow(node.id())) {
+        if (fitSinceMillis == null || !hasLoaded.getAsBoolean()) {
             fitSinceMillis = node.nowMillis();
         }
+        if (node.members().isSlow(node.id())) {
+            slowAtMillis = node.nowMillis();
+        }
         // The share grows with the square of the time, since the first seconds are by far the slowest.
-        long fitMillis = Math.min(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS);
+        long fitMillis = Math.min(node.nowMillis() - Math.max(fitSinceMillis, slowAtMillis), WARM_UP_MILLIS);
         return Math.min(mostPercentage, share(fitMillis * fitMillis / WARM_UP_MILLIS, WARM_UP_MILLIS));
     }
 

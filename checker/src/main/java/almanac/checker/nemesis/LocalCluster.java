@@ -287,10 +287,7 @@ public final class LocalCluster implements AutoCloseable {
 
     void stutter(Node node, Duration time) throws IOException, InterruptedException {
         String script = "while ((SECONDS < $1)); do kill -STOP $0; sleep 0.2; kill -CONT $0; sleep 0.02; done";
-        run(List.of(
-                "bash",
-                "-c",
-                script, Long.toString(process(node).pid()), Long.toString(time.toSeconds())));
+        run(List.of("bash", "-c", script, Long.toString(process(node).pid()), Long.toString(time.toSeconds())));
     }
 
     /** What a reboot takes from stopped nodes: the notes in memory that link to their folders. */

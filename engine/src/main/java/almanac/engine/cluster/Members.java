@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -386,7 +387,9 @@ public final class Members {
                 : PING_TIMEOUT_MILLIS;
         boolean wasLeaving = isLeaving(node);
         long sentMillis = scheduler.monotonicMillis();
+        AtomicLong endMillis = new AtomicLong();
         Optional<Health> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
+                .whenComplete((_, _) -> endMillis.set(scheduler.monotonicMillis()))
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty()));
         // The news that a node is stopping may overtake its last answer.
@@ -412,7 +415,7 @@ public final class Members {
             giveUpCallsTo(roundabout(node));
         }
         noteWhetherCutOff(node);
-        notePace(node, reply.orElse(null), scheduler.monotonicMillis() - sentMillis);
+        notePace(node, reply.orElse(null), endMillis.get() - sentMillis);
     }
 
     private void notePace(String node, @Nullable Health health, long roundTripMillis) {

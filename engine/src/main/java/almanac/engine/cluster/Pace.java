@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node is slow. Its <em>delay</em> is how late its tasks wake, plus the queue on its best link. It is
- * slow when that is long, and far longer than its peers' own. The node says so itself, so that all agree on who has which work.
+ * slow when the part of that which isn't its own work is long, and far longer than its peers' whole delay.
+ * The node says so itself, so that all agree on who has which work.
  */
 final class Pace {
     private static final Logger LOG = LoggerFactory.getLogger(Pace.class);
@@ -21,6 +22,9 @@ final class Pace {
 
     private static final long SLOW_MILLIS = 20;
     private static final int TIMES_THE_PEERS = 4;
+    /** A wait behind the node's own tasks mostly means that it is busy, but a starved node has very long ones. */
+    private static final int OWN_QUEUE_DISCOUNT = 16;
+
     /** Long enough to hear from the peers, if they have turned slow at the same time. */
     private static final long PATIENCE_MILLIS = 2500;
 
@@ -34,8 +38,10 @@ final class Pace {
 
     private final Scheduler scheduler;
     private final long[] samples = new long[SAMPLES];
+    private final long[] holdUps = new long[SAMPLES];
     private final Map<String, Peer> peers = new HashMap<>();
     private long delayMillis;
+    private long heldUpMillis;
     private long probationMillis = FIRST_PROBATION_MILLIS;
     /** When the samples last agreed with {@link #slow}. */
     private long agreedAtMillis;
@@ -54,9 +60,14 @@ final class Pace {
             // Uneven, so as not to fall into step with whatever holds the node up.
             long pauseMillis = 100 + count * 61 % 200;
             long dueMillis = scheduler.monotonicMillis() + pauseMillis;
-            scheduler.sleep(pauseMillis);
-            samples[(int) (count % SAMPLES)] = scheduler.monotonicMillis() - dueMillis + queueMillis();
+            long firedMillis =
+                    scheduler.await(scheduler.timer(pauseMillis).thenApply(_ -> scheduler.monotonicMillis()));
+            long outsideMillis = firedMillis - dueMillis + queueMillis();
+            long ownMillis = scheduler.monotonicMillis() - firedMillis;
+            samples[(int) (count % SAMPLES)] = outsideMillis + ownMillis;
+            holdUps[(int) (count % SAMPLES)] = outsideMillis + ownMillis / OWN_QUEUE_DISCOUNT;
             delayMillis = median(samples.clone());
+            heldUpMillis = median(holdUps.clone());
             judge(alike.get().stream()
                     .filter(peers::containsKey)
                     .map(peers::get)
@@ -99,7 +110,7 @@ final class Pace {
         long limitMillis = othersMillis.length == 0
                 ? Long.MAX_VALUE
                 : Math.max(SLOW_MILLIS, TIMES_THE_PEERS * median(othersMillis));
-        if (slow ? delayMillis > limitMillis / 2 : delayMillis <= limitMillis) {
+        if (slow ? heldUpMillis > limitMillis / 2 : heldUpMillis <= limitMillis) {
             agreedAtMillis = now;
         } else if (now - agreedAtMillis > (slow ? probationMillis : PATIENCE_MILLIS)) {
             agreedAtMillis = now;

@@ -27,6 +27,8 @@ class SlowNodesTest {
                     List.of(committer),
                     60_000,
                     () -> !firsts(scene, Role.COMMIT).contains(committer.id));
+            // Or no other node would be safe to stop.
+            assertThat(committer.engine.isWarmingUp()).isFalse();
 
             scene.cluster.within(
                     25_000,
