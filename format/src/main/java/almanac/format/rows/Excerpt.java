@@ -3,6 +3,8 @@ package almanac.format.rows;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Words;
 import almanac.format.keyed.FileRef;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the holder of some shards keeps of a {@link RowFile}: the catalog, and the blocks that reads of its stripes need. It is
@@ -22,6 +24,9 @@ public final class Excerpt implements Source {
     private final Source kept;
     private final int fileBytes;
 
+    /** From which a block can be loaded ahead. */
+    private final long lastPlace;
+
     /** For each piece, where it starts in the file. */
     private final int[] starts;
 
@@ -32,6 +37,7 @@ public final class Excerpt implements Source {
     public Excerpt(FileRef file, Source kept) {
         this.kept = kept;
         this.fileBytes = file.length();
+        this.lastPlace = kept.size() - Blocks.BYTES;
         long end = kept.size() - Integer.BYTES;
         int count = end < 0 ? 0 : Words.getInt(read(end, Integer.BYTES), 0);
         if (count <= 0 || count > end / ENTRY_BYTES) {
@@ -79,6 +85,18 @@ public final class Excerpt implements Source {
     public long heldUntil(long offset) {
         int piece = pieceAt(offset);
         return offset < starts[piece] ? offset : starts[piece] + places[piece + 1] - places[piece];
+    }
+
+    @Override
+    public @Nullable MemorySegment inMemory() {
+        return lastPlace < 0 ? null : kept.inMemory();
+    }
+
+    /** For a byte that it lacks, any place. */
+    @Override
+    public long placeInMemory(long offset) {
+        int piece = pieceAt(offset);
+        return Math.max(0, Math.min(places[piece] + offset - starts[piece], lastPlace));
     }
 
     /** The last that starts at or before the offset, or else the first. No branch depends on the offset. */

@@ -128,7 +128,7 @@ public final class RowSearch {
                 int usualBytes = Math.min(MOST_AHEAD_BYTES, of.isEven() ? of.longestRow() : of.rowBytes() / of.rows());
                 int last = Blocks.of(Math.min(of.rowBytes(), offsets[key] + usualBytes) - 1);
                 for (int block = Blocks.of(offsets[key]); block <= last; block++) {
-                    misses.add(bytes, in.offsetOf(block));
+                    misses.add(bytes, in.source().placeInMemory(in.offsetOf(block)));
                 }
             }
         }

@@ -30,6 +30,11 @@ public interface Source {
         return null;
     }
 
+    /** Where the byte at that offset is among those. */
+    default long placeInMemory(long offset) {
+        return offset;
+    }
+
     record InMemory(MemorySegment bytes) implements Source {
         private static final int CACHE_LINE_BYTES = 64;
 
