@@ -42,7 +42,9 @@ it says where a replace's rows come from, not what the replace does.
 
 `Base`, `Snapshot`, `Commit` and `FileLayer` have tagged fields.
 
-Not done: one interface for a file's rows, tagged fields in an entry, the pools of large buffers, the one hedged call, and types for version, revision and generation.
+`RowStack` came later, as the one way to read a file's rows.
+
+Not done: tagged fields in an entry, the pools of large buffers, the one hedged call, and types for version, revision and generation.
 
 ## What it cost the main job
 

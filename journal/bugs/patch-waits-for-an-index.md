@@ -1,7 +1,7 @@
 # With no copy of a large table, a patch waits until it is indexed
 
 Names: reads-15
-State: open
+State: fixed for a few edits at a time
 
 ## Who found it
 
@@ -15,10 +15,11 @@ The only holder of a table of 6M rows was killed, and a patch then waited 12.3 s
 
 A patch must read its row. The store has row files in the order of their upload and no index, so a builder must fetch and index them all.
 
-## What was tried
+## Fix
 
-No code was tried. A scan for the one key reads as much as the indexing does. Committing the patch unread would answer 200 for a row that doesn't exist, and skip its conditions. An index in the store would fix it, and is a new stored format.
+Row files are now sorted into 256 stripes, so one key needs a 256th of them. A builder opens that stripe first, and the rest of what is lost afterwards: see [shards](../shards.md#with-every-holder-lost).
+More than eight such edits in three seconds still wait for the rest.
 
 ## Tests
 
-`TimelyLookupsTest.patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost`, which is expected to fail.
+`TimelyLookupsTest.patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost`, and `ShardedFileTest.withEveryHolderLostAPatchWaitsOnlyForItsOwnStripe`.

@@ -96,7 +96,11 @@ public final class Folds {
         if (isPurge) {
             objects.freeingRoom();
         }
-        Staging staging = new Staging(node, name, claim.guard());
+        // A table that grows by merges and differences is never replaced whole.
+        int planned = source.hasRowFiles() && node.placement(name).shards() == null
+                ? chosenShards(name, table, source.rowSet().copyBytes())
+                : source.shards();
+        Staging staging = new Staging(node, name, claim.guard(), _ -> planned);
         Packing packing = new Packing(table.hash());
         RowSet rows;
         try (NumberedFile old = new NumberedFile(node, workshop.local(), name, table, source);
@@ -136,9 +140,7 @@ public final class Folds {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop, objects);
             staging.add(file.files());
         } else {
-            int shards = source.hasRowFiles() || table.schema().match() == KeyKind.Match.CIDR
-                    ? source.shards()
-                    : new NextHolders(node, name).choose(rows.copyBytes());
+            int shards = source.hasRowFiles() ? planned : chosenShards(name, table, rows.copyBytes());
             file = new FileLayer(
                     FileSet.EMPTY,
                     FileBuilder.saved(rows, objects).inShards(shards),
@@ -149,6 +151,10 @@ public final class Folds {
         }
         staging.await();
         return file.withErasedRows(source.erasedRows());
+    }
+
+    private int chosenShards(TableName name, Table table, long bytes) {
+        return table.schema().match() == KeyKind.Match.CIDR ? 1 : new NextHolders(node, name).choose(bytes);
     }
 
     private List<Piece> piecesOf(NumberedFile old, Packing packing) {

@@ -13,9 +13,9 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
+import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.DuplicateList;
-import almanac.format.rows.IndexLayout;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.NumberedRows;
 import almanac.format.rows.RowFile;
@@ -41,7 +41,7 @@ public final class RowSetHost {
     /** Up to here the lookup costs less than handing it to another thread. */
     private static final int FEW_KEYS = 64;
 
-    /** A few keys are answered from their own partitions of the index, if the rest is at least so many times as much. */
+    /** A few keys are answered from their own stripes alone, if the rest is at least so many times as much. */
     private static final int GLIMPSE_GAIN = 4;
 
     /** Each takes a mapping for every file of its set. */
@@ -167,18 +167,24 @@ public final class RowSetHost {
         if (opening == null) {
             throw ErrorCode.UNAVAILABLE.because("No copy of " + subject.table() + " has those rows now. Try again.");
         }
-        StripeSet few = IndexLayout.partitionsWith(opening.files(), subject.needed());
+        // With a shard for each stripe, each has its own partition of the index.
+        RowSet finest = opening.files().inShards(Stripes.COUNT);
+        StripeSet few = subject.needed();
+        rows = sets.acquireIfOpen(finest.id(), few);
+        if (rows != null) {
+            return rows;
+        }
         boolean gains = glimpses < MOST_GLIMPSES
                 && GLIMPSE_GAIN * few.count() <= opening.stripes().count()
                 && opening.files().files().stream().noneMatch(RowFile::needsUpgrade);
-        return gains ? glimpse(opening, few, hash) : open(opening.files(), opening.stripes(), hash, keptMillis);
+        return gains ? glimpse(opening, finest, few, hash) : open(opening.files(), opening.stripes(), hash, keptMillis);
     }
 
     /** Opens just what some keys need, and only then the rest, which would hold that up. */
-    private IndexedRows glimpse(Opening opening, StripeSet few, KeyHash hash) {
+    private IndexedRows glimpse(Opening opening, RowSet finest, StripeSet few, KeyHash hash) {
         glimpses++;
         try {
-            IndexedRows rows = open(opening.files(), few, hash, GLIMPSE_MILLIS);
+            IndexedRows rows = open(finest, few, hash, GLIMPSE_MILLIS);
             scheduler.start(
                     "open rows",
                     () -> Tasks.attempt(

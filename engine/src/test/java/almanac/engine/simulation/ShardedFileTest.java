@@ -11,6 +11,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Preview;
 import almanac.format.keyed.FileRef;
@@ -101,7 +102,7 @@ class ShardedFileTest {
     }
 
     @Test
-    void withEveryHolderLostAPatchWaitsOnlyForItsOwnPartOfTheIndex() {
+    void withEveryHolderLostAPatchWaitsOnlyForItsOwnStripe() {
         Scene.nightly(scene -> {
             createInShards(scene, 64, 3);
             scene.replace("", file(1000, "first"));
@@ -168,6 +169,29 @@ class ShardedFileTest {
                     .filteredOn(row -> row.contains("night"))
                     .hasSize(10);
             scene.settle();
+        });
+    }
+
+    @Test
+    void aFoldKeepsTheNumberOfShardsUnlessThatIsLeftToTheCluster() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 8, 2);
+            scene.replace("", night(0));
+            scene.auditor.stop();
+            setShards(scene, 2, 2);
+            scene.delete("k500");
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "first")));
+            assertThat(fileOf(scene).shards()).isEqualTo(8);
+            setShards(scene, Operation.Configure.AUTO_SHARDS, 2);
+
+            scene.delete("k501");
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "second")));
+
+            assertThat(fileOf(scene).shards()).isEqualTo(1);
+            assertThat(scene.call(engine -> engine.node().holders().sharding(TABLE, 1))
+                            .holders())
+                    .hasSizeGreaterThanOrEqualTo(2);
+            assertThat(scene.rows()).hasSize(998);
         });
     }
 

@@ -177,7 +177,6 @@ class TimelyLookupsTest {
     }
 
     @Test
-    @KnownBug("reads-15")
     void patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost() {
         Scene.largeForADay(scene -> {
             scene.replace("", file(100, "1"));

@@ -61,11 +61,6 @@ public final class IndexLayout {
         lines = (int) Math.ceil(Math.max(keys / LOAD, keys + 12 * Math.sqrt(keys) + 32) / slots);
     }
 
-    /** The fewest stripes, among them these, of which an index can be made. */
-    public static StripeSet partitionsWith(RowSet set, StripeSet stripes) {
-        return stripes.widened(1 << partitionBitsOf(set));
-    }
-
     /** A partition lies within one shard. */
     static int partitionBitsOf(RowSet set) {
         int forSize = Math.max(
