@@ -98,7 +98,7 @@ class BadInputTest extends ApiContract {
         }
         Http.Reply wrongMethod = http.put(table + "/export", "");
         wrongMethod.fails(405, "method_not_allowed");
-        assertThat(wrongMethod.header("Allow")).isEqualTo("GET");
+        assertThat(wrongMethod.header("Allow")).isEqualTo("GET, HEAD");
     }
 
     @Test
