@@ -19,7 +19,7 @@ public record Sharding(List<List<String>> shards) {
 
     /**
      * Deals shards out evenly, with each one's copies in different zones as far as there are any. A node gets neighbouring shards,
-     * so that few nodes together have all. A shard gets fewer holders, or none, if the nodes have no room.
+     * so that few nodes together have all. Where that costs no evenness, nodes form teams that hold the very same shards. A shard gets fewer holders, or none, if the nodes have no room.
      *
      * @param nodes the first are preferred
      * @param room how many of these shards a node can take
@@ -31,17 +31,23 @@ public record Sharding(List<List<String>> shards) {
         int fair = Math.ceilDiv(count * copies, Math.max(1, nodes.size()));
         Map<String, Integer> held = new HashMap<>();
         ToLongFunction<String> shardsOn = node -> held.getOrDefault(node, 0);
+        int teams = nodes.size() / copies;
+        boolean isInTeams = teams > 0 && Math.ceilDiv(count, teams) <= fair;
         String last = "";
         for (int copy = 0; copy < Math.min(copies, nodes.size()); copy++) {
-            for (List<String> holders : shards) {
-                String before = last;
+            for (int shard = 0; shard < count; shard++) {
+                List<String> holders = shards.get(shard);
+                boolean goesOn = isInTeams
+                        ? shard > 0 && shard * teams / count == (shard - 1) * teams / count
+                        : shardsOn.applyAsLong(last) < fair;
+                String before = goesOn ? last : "";
                 last = nodes.stream()
                         .filter(node -> !holders.contains(node) && shardsOn.applyAsLong(node) < room.applyAsLong(node))
                         .min(Comparator.comparingLong((String node) -> holders.stream()
                                         .map(zoneOf)
                                         .filter(zoneOf.apply(node)::equals)
                                         .count())
-                                .thenComparing(node -> !node.equals(before) || shardsOn.applyAsLong(node) >= fair)
+                                .thenComparing(node -> !node.equals(before))
                                 .thenComparingLong(shardsOn))
                         .orElse("");
                 if (!last.isEmpty()) {

@@ -1,6 +1,7 @@
 package almanac.engine.place;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.copy.Capacity;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +33,19 @@ final class Moves {
     /** Nodes count as level within a tenth of the mean, or within this much. */
     private static final long SLACK_BYTES = 16 << 20;
 
-    record Held(String table, Placement placement, long bytes, long keysPerSecond) {
+    /** @param beside all the shards of its file */
+    record Held(String table, Placement placement, long bytes, long keysPerSecond, Sharding beside) {
+        Held(String table, Placement placement, long bytes, long keysPerSecond) {
+            this(table, placement, bytes, keysPerSecond, placement.present());
+        }
+
+        /** A node that gets another shard loads all of its shards anew. */
+        long bytesToLoadOn(String node) {
+            return beside.count() == 1
+                    ? bytes
+                    : bytes * (1 + beside.shardsOf(node).size());
+        }
+
         boolean isLarge() {
             return bytes >= LARGE_BYTES;
         }
@@ -261,7 +274,7 @@ final class Moves {
                 .filter(node -> isLive.test(node)
                         && !isFull.test(node)
                         && !except.contains(node)
-                        && rooms.fits(node, table.bytes()))
+                        && rooms.fits(node, table.bytesToLoadOn(node)))
                 .min(Comparator.comparingInt((String node) -> inZoneOf(node, beside))
                         .thenComparingLong(this::burden));
     }

@@ -24,7 +24,8 @@ record TableMoves(String table, Placement placement) {
                             nameOf(sharding, shard),
                             placement.heldBy(holders).withAtLeast(leastCopies.of(holders)),
                             bytes / sharding.count(),
-                            keysPerSecond / sharding.count()));
+                            keysPerSecond / sharding.count(),
+                            sharding));
                 }
             }
         }

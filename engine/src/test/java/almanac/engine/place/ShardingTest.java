@@ -7,6 +7,7 @@ import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,11 @@ class ShardingTest {
 
         assertThat(dealt.shardsOf("0")).containsExactly(0, 1, 2, 3);
         assertThat(dealt.shards().stream().distinct()).hasSize(4);
+        assertThat(Sharding.deal(16, 3, nodes(20), node -> "z" + Integer.parseInt(node) % 3, _ -> 16).shards().stream()
+                        .map(Set::copyOf)
+                        .distinct())
+                .as("teams")
+                .hasSize(6);
     }
 
     @Test
