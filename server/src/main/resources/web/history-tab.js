@@ -29,6 +29,7 @@ const MAX_KEY_CHARACTERS = 40;
 const KINDS = {
   create: ["created", "good"],
   edit: ["edit", "plain"],
+  expiry: ["expired", "plain"],
   replace: ["upload", "info"],
   restore: ["restore", "warn"],
   recover: ["recover", "warn"],
@@ -123,7 +124,7 @@ async function readHistory(table, cursor, earlier) {
     commits: await Promise.all(commits.map(async (commit) => ({ ...commit, summary: await summaryOf(table, commit) }))),
     next_cursor,
     newest: earlier?.newest ?? commits[0].version,
-    lastWhole: earlier?.lastWhole || (commits.find(({ kind }) => kind !== "edit")?.version ?? 0),
+    lastWhole: earlier?.lastWhole || (commits.find(({ kind }) => kind !== "edit" && kind !== "expiry")?.version ?? 0),
   };
 }
 

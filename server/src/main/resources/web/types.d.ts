@@ -96,7 +96,7 @@ interface FileChanges {
 interface Commit extends FileChanges {
   version: number;
   time: string;
-  kind: "create" | "edit" | "replace" | "restore" | "drop" | "recover";
+  kind: "create" | "edit" | "expiry" | "replace" | "restore" | "drop" | "recover";
   token: string;
   token_names: string[];
   inserts: number;

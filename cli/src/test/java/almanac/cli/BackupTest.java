@@ -7,6 +7,7 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
+import almanac.client.ColumnRule;
 import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.Paging;
@@ -41,6 +42,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +90,10 @@ class BackupTest {
         Table prices = admin.table("acme/prices");
         prices.replace(file("old"));
         assertAHoldKeepsAReplacedBase(lost.config(), prices);
+        Table fed = admin.table("acme/fed");
+        fed.replace(Csv.of("k,v\na,1\n"), UploadOptions.DEFAULT.source("monday"));
+        fed.setRules(Map.of("v", ColumnRule.ANY.required()));
+        fed.put("a", Map.of("v", "2"), WriteOptions.DEFAULT.actor("ann").expiresIn(Duration.ofDays(1)));
         long edited = prices.patch("k1", Map.of("price", "edited"), ONCE).version();
         prices.delete("k2");
         List<String> rows = export(prices);
@@ -102,6 +108,7 @@ class BackupTest {
         Path underAWrongClock = Files.move(fileOf(first), almanac.home().resolve("saved/20990101T000000.000Z.backup"));
         long countedBefore = counted.get();
         JsonNode second = almanac.ok("backup saved --dir lost --json").json();
+        fed.put("brief", Map.of("v", "3"), WriteOptions.DEFAULT.expiresIn(Duration.ofSeconds(5)));
         JsonNode third = almanac.ok("backup saved --dir lost --keep 2 --json").json();
         counting.set(false);
         load.get();
@@ -131,6 +138,15 @@ class BackupTest {
         assertThatThrownBy(connect(recovered, leaked.secret())::placement).hasMessageContaining("unknown or revoked");
         Table again = client.table("acme/prices");
         assertThat(export(again)).isEqualTo(rows);
+        Table fedAgain = client.table("acme/fed");
+        assertThat(fedAgain.info().source()).contains("monday");
+        assertThatThrownBy(() -> fedAgain.put("b", Map.of())).hasMessageContaining("must not be empty");
+        Installation.await(
+                "the brief edit expires", () -> fedAgain.get("brief").row().isEmpty());
+        assertThat(fedAgain.heldEdits(Paging.FIRST).items())
+                .singleElement()
+                .matches(edit -> edit.actor().equals(Optional.of("ann"))
+                        && edit.expires().isPresent());
         assertThat(counter(client, "acme/second")).isGreaterThanOrEqualTo(countedBefore);
         assertThat(counter(client, "acme/first") - counter(client, "acme/second"))
                 .isBetween(0L, 1L);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -99,6 +100,13 @@ final class RetriedWrites {
                 plain(
                         "put if absent",
                         to -> to.table().put("k9", row, to.keyed().ifAbsent())),
+                plain(
+                        "put that expires",
+                        to -> to.table()
+                                .put(
+                                        "k1",
+                                        row,
+                                        to.keyed().expiresIn(Duration.ofDays(1)).actor("Zoë"))),
                 plain("patch", to -> to.table().patch("k1", row, to.keyed())),
                 plain("delete", to -> to.table().delete("k1", to.keyed())),
                 plain("batch", to -> to.table().edit(List.of(Edit.put("k1", row), Edit.delete("k2")), to.keyed())),
@@ -106,6 +114,9 @@ final class RetriedWrites {
                 plain("gzip", to -> to.table().replace(gzip, to.overwriting())),
                 plain("Parquet", to -> to.table().replace(parquet, to.overwriting())),
                 plain("merge", to -> to.table().merge(small, to.options())),
+                plain(
+                        "merge from a source",
+                        to -> to.table().merge(small, to.options().source("tag").ifSource(""))),
                 plain("as edits", to -> to.table().replace(small, to.options().asEditsOf(2))),
                 plain("restore", to -> to.table().restore(1, to.options())),
                 plain("undo", to -> to.table().upload(to.upload()).undo(to.keyed())),
@@ -121,6 +132,8 @@ final class RetriedWrites {
                 new Command(Shape.ONE_REQUEST, "put {table} k1 note=written --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "patch {table} k1 note=written --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "delete {table} k1 --idempotency-key {key}"),
+                new Command(
+                        Shape.ONE_REQUEST, "delete {table} k1 --expires-in 9000 --actor ann --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "restore {table} 1 --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "undo {table} {upload} --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "table drop {table} --idempotency-key {key}"),

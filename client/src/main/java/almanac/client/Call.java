@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP call, apart from the node that it goes to. Every attempt at it sends the same bytes. */
 final class Call {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+    static final String ACTOR = "Almanac-Actor";
 
     private static final Pattern PLAIN = Pattern.compile("[\\w-][\\w.-]*");
 
@@ -99,6 +100,13 @@ final class Call {
     Call header(String name, String value) {
         headers.put(name, ExactText.header(name, value));
         return this;
+    }
+
+    /** Only for a write that names nobody itself. */
+    void actFor(@Nullable String person) {
+        if (person != null && idempotencyKey() != null) {
+            headers.putIfAbsent(ACTOR, escape(person));
+        }
     }
 
     /** Fields are sorted, so that a later process that repeats the call under its key sends the same bytes. */

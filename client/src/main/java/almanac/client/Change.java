@@ -1,10 +1,11 @@
 package almanac.client;
 
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 
 /** A change of one row, or a whole replace, which has neither key nor row. */
-public record Change(JsonTree json) implements Reply {
+public record Change(JsonTree json) implements Authored {
     public long version() {
         return json.required("version").asLong();
     }
@@ -19,5 +20,10 @@ public record Change(JsonTree json) implements Reply {
 
     public Optional<Map<String, String>> row() {
         return Json.row(json.path("row"));
+    }
+
+    /** Empty if the cluster is of release 0.2.0. */
+    public Optional<Instant> time() {
+        return json.path("time").stringValueOpt().map(Instant::parse);
     }
 }

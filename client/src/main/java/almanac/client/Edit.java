@@ -1,5 +1,6 @@
 package almanac.client;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -34,9 +35,27 @@ public final class Edit {
      * and with {@code version_expired} if the history that would tell is gone.
      */
     public Edit ifUnchangedSince(long version) {
-        Edit conditional = new Edit(fields);
-        conditional.fields.put("unchanged_since", version);
-        return conditional;
+        return with("unchanged_since", version);
+    }
+
+    /** As {@link WriteOptions#expiresIn}. */
+    public Edit expiresIn(Duration time) {
+        return with("expires_in", seconds(time));
+    }
+
+    /** As {@link WriteOptions#neverExpires}. */
+    public Edit neverExpires() {
+        return with("expires_in", "never");
+    }
+
+    static String seconds(Duration time) {
+        return Long.toString(time.getSeconds() + (time.getNano() > 0 ? 1 : 0));
+    }
+
+    private Edit with(String field, Object value) {
+        Edit more = new Edit(fields);
+        more.fields.put(field, value);
+        return more;
     }
 
     Map<String, Object> fields() {

@@ -1,11 +1,12 @@
 package almanac.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** A row in which edits hold their values against uploads. */
-public record HeldEdit(JsonTree json) implements Reply {
+public record HeldEdit(JsonTree json) implements Authored {
     public String key() {
         return json.required("key").asString();
     }
@@ -33,5 +34,15 @@ public record HeldEdit(JsonTree json) implements Reply {
     /** The version of the latest edit. */
     public long version() {
         return json.required("version").asLong();
+    }
+
+    /** Of the latest edit. Empty for one from before release 0.3.0, and for a deletion after a purge. */
+    public Optional<Instant> time() {
+        return json.path("time").stringValueOpt().map(Instant::parse);
+    }
+
+    /** When the key is to be cleared. */
+    public Optional<Instant> expires() {
+        return json.path("expires").stringValueOpt().map(Instant::parse);
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** One commit in a table's history. Counts that don't apply to its kind are 0. */
-public record HistoryEntry(JsonTree json) implements Reply {
+public record HistoryEntry(JsonTree json) implements Authored {
     public long version() {
         return json.required("version").asLong();
     }

@@ -99,6 +99,11 @@ public final class Table {
         return configure(Map.of("max_removed_percent", percent));
     }
 
+    /** The {@link WriteOptions#expiresIn} of later deletions of keys that the last file lacks. Null for never. */
+    public JsonTree setDeletionsExpireIn(@Nullable Duration time) {
+        return configure(Map.of("deletions_expire_in", time == null ? "never" : Edit.seconds(time)));
+    }
+
     /** Changes several settings at once, by their names in the HTTP API, and returns them all. */
     public JsonTree configure(Map<String, ?> settings) {
         return configure(settings, WriteOptions.DEFAULT);
@@ -352,10 +357,20 @@ public final class Table {
 
     /** @param wait how long to wait for a change if there is none yet */
     public Page<Change> changes(long afterVersion, Paging paging, Duration wait) {
+        return changes(afterVersion, null, paging, wait);
+    }
+
+    /** One key's changes, among the uploads and restores, which may have changed it too. */
+    public Page<Change> changesOf(String key, long afterVersion, Paging paging) {
+        return changes(afterVersion, key, paging, Duration.ZERO);
+    }
+
+    private Page<Change> changes(long afterVersion, @Nullable String key, Paging paging, Duration wait) {
         return Page.read(
                 transport,
                 () -> Call.get(path + "/changes")
                         .option("after", afterVersion)
+                        .option("key", key)
                         .optionIfPositive("wait_ms", wait.toMillis())
                         .lengthy(),
                 paging,

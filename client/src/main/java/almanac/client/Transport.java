@@ -82,6 +82,7 @@ final class Transport {
 
     /** The reply to a call that succeeded. Any other end is an {@link AlmanacClientException}. */
     Response send(Call call) {
+        call.actFor(options.actor());
         TableName table = call.table();
         Response response;
         try {

@@ -36,6 +36,11 @@ public final class UploadOptions {
         return new UploadOptions(query, write.idempotencyKey(key));
     }
 
+    /** As {@link WriteOptions#actor}. */
+    public UploadOptions actor(String person) {
+        return new UploadOptions(query, write.actor(person));
+    }
+
     /** The key column of a new table. The default is the first. */
     public UploadOptions keyColumn(String column) {
         return with("key", column);

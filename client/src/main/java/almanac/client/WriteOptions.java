@@ -1,18 +1,21 @@
 package almanac.client;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A write's idempotency key and condition. Immutable: start from {@link #DEFAULT}. */
 public final class WriteOptions {
     /** No condition, and a fresh key for each call. */
-    public static final WriteOptions DEFAULT = new WriteOptions(Map.of(), false);
+    public static final WriteOptions DEFAULT = new WriteOptions(Map.of(), Map.of());
 
     private final Map<String, String> headers;
-    private final boolean abandonsHistory;
+    private final Map<String, String> query;
 
-    private WriteOptions(Map<String, String> headers, boolean abandonsHistory) {
-        this.abandonsHistory = abandonsHistory;
+    private WriteOptions(Map<String, String> headers, Map<String, String> query) {
+        this.query = query;
         this.headers = headers;
     }
 
@@ -39,13 +42,34 @@ public final class WriteOptions {
      * write fails with {@code history_unreadable}. Earlier versions may then be gone, and a retried write may apply twice.
      */
     public WriteOptions abandonHistory(boolean abandon) {
-        return new WriteOptions(headers, abandon);
+        return withOption("abandon_history", abandon ? "true" : null);
+    }
+
+    /** The person that the token acts for, in up to 128 bytes. The changes and the held edits show it. */
+    public WriteOptions actor(String person) {
+        return with(Call.ACTOR, Call.escape(person));
+    }
+
+    /** For a put or a delete: the key is cleared after that time, unless it is edited again. It is rounded up to seconds. */
+    public WriteOptions expiresIn(Duration time) {
+        return withOption("expires_in", Edit.seconds(time));
+    }
+
+    /** For a delete, whatever {@link Table#setDeletionsExpireIn} says. */
+    public WriteOptions neverExpires() {
+        return withOption("expires_in", "never");
+    }
+
+    private WriteOptions withOption(String name, @Nullable String value) {
+        Map<String, String> more = new TreeMap<>(query);
+        more.compute(name, (same, former) -> value);
+        return new WriteOptions(headers, more);
     }
 
     private WriteOptions with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(header, value);
-        return new WriteOptions(more, abandonsHistory);
+        return new WriteOptions(more, query);
     }
 
     boolean hasKey() {
@@ -54,6 +78,7 @@ public final class WriteOptions {
 
     Call applyTo(Call call) {
         headers.forEach(call::header);
-        return abandonsHistory ? call.option("abandon_history", true) : call;
+        query.forEach(call::option);
+        return call;
     }
 }

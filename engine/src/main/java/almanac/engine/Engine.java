@@ -19,6 +19,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.lookup.Elders;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.maintain.Expiries;
 import almanac.engine.maintain.Folds;
 import almanac.engine.maintain.LastReads;
 import almanac.engine.maintain.Purges;
@@ -75,6 +76,7 @@ public final class Engine {
     private final Compactor compactor;
     private final Folds folds;
     private final LastReads lastReads;
+    private final Expiries expiries;
     private final Cleaner cleaner;
     private final TenantRemoval tenantRemoval;
     private final @Nullable Committer committer;
@@ -116,6 +118,7 @@ public final class Engine {
         Rates rates = new Rates(node, tenants, limits);
         tables = new Tables(node, writes, history, rates, quotas, local);
         lastReads = new LastReads(node);
+        expiries = new Expiries(node, writes);
         reads = new Reads(node, history, local, lastReads::note);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
@@ -178,6 +181,7 @@ public final class Engine {
                 cleaner.start();
                 tenantRemoval.start(cleaner);
                 lastReads.start(cleaner::isOnDuty);
+                expiries.start();
                 new Balancer(node, cleaner).start();
             }
             if (copies != null) {

@@ -56,10 +56,15 @@ public final class EditCommands {
         @Option(names = "--if-absent", description = "Only if there is no such row yet.")
         boolean ifAbsent;
 
+        @Mixin
+        Expiry expiry = new Expiry();
+
         @Override
         protected Exit run(Table table) {
             return saved(
-                    "Saved", table.put(key, row(cells), ifAbsent ? options().ifAbsent() : options()));
+                    "Saved",
+                    table.put(
+                            key, row(cells), expiry.applyTo(ifAbsent ? options().ifAbsent() : options())));
         }
     }
 
@@ -82,9 +87,12 @@ public final class EditCommands {
             description = {"Remove a row.", "Succeeds even if there is none, and then holds against a running upload."},
             footer = "  almanac delete acme/prices sku-1")
     public static final class Delete extends RowEdit {
+        @Mixin
+        Expiry expiry = new Expiry();
+
         @Override
         protected Exit run(Table table) {
-            return saved("Deleted", table.delete(key, options()));
+            return saved("Deleted", table.delete(key, expiry.applyTo(options())));
         }
     }
 

@@ -13,6 +13,7 @@ import almanac.client.Commit;
 import almanac.client.Edit;
 import almanac.client.HeldEdit;
 import almanac.client.Table;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class HeldEditCommands {
         /** A line for each held cell, or one for a row that has none. */
         private static String describe(List<HeldEdit> edits) {
             List<List<String>> lines = new ArrayList<>();
-            lines.add(List.of("key", "column", "table", "file", "version", "row clashes"));
+            lines.add(List.of("key", "column", "table", "file", "version", "row clashes", "by", "expires"));
             for (HeldEdit edit : edits) {
                 boolean wholeRow = edit.row().isEmpty() || edit.columns().isEmpty();
                 for (String column : wholeRow ? List.of("") : edit.columns()) {
@@ -56,7 +57,9 @@ public final class HeldEditCommands {
                             cell(edit.row(), column),
                             cell(edit.fileRow(), column),
                             Long.toString(edit.version()),
-                            edit.clash() ? "yes" : "no"));
+                            edit.clash() ? "yes" : "no",
+                            edit.actor().or(edit::tokenName).orElse(""),
+                            edit.expires().map(Instant::toString).orElse("")));
                 }
             }
             return Text.table(lines);

@@ -9,12 +9,14 @@ import almanac.cli.upload.BaseOptions;
 import almanac.client.Change;
 import almanac.client.JsonTree;
 import almanac.client.Page;
+import almanac.client.Paging;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.UploadOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +51,10 @@ public final class HistoryCommands {
         @Option(names = "--after", required = true, paramLabel = "VERSION", description = "The version to start after.")
         long after;
 
+        @Option(names = "--key", paramLabel = "KEY", description = "Leave out the edits of other rows.")
+        @Nullable
+        String key;
+
         @Mixin
         Listing listing = new Listing();
 
@@ -60,7 +66,8 @@ public final class HistoryCommands {
             do {
                 // A page holds whole commits. A follower goes on after a version, so the rest of one would be lost to
                 // it.
-                page = table.changes(through, Listing.paging(listing.limit() - changes.size()));
+                Paging paging = Listing.paging(listing.limit() - changes.size());
+                page = key == null ? table.changes(through, paging) : table.changesOf(key, through, paging);
                 page.items().forEach(change -> changes.add(change.json()));
                 through = page.json().required("version").asLong();
             } while (page.nextCursor().isPresent() && changes.size() < listing.limit());

@@ -153,6 +153,13 @@ public final class TableCommands {
         String rules;
 
         @Option(
+                names = "--deletions-expire-in",
+                paramLabel = "SECONDS|never",
+                description = "For how long to hold the deletion of a key that the last file lacks. At first never.")
+        @Nullable
+        String deletionsExpireIn;
+
+        @Option(
                 names = "--if-match",
                 paramLabel = "TAG",
                 description =
@@ -171,6 +178,7 @@ public final class TableCommands {
             Optional.ofNullable(allowShrink).ifPresent(value -> given.put("allow_shrink", value));
             Optional.ofNullable(maxRemovedPercent).ifPresent(value -> given.put("max_removed_percent", value));
             Optional.ofNullable(rules).ifPresent(value -> given.put("rules", Trees.plain("--rules", value)));
+            Optional.ofNullable(deletionsExpireIn).ifPresent(value -> given.put("deletions_expire_in", value));
             if (given.isEmpty()) {
                 throw new Failure(Exit.USAGE, "nothing to set. See: almanac table set --help");
             }

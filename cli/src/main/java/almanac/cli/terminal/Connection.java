@@ -42,13 +42,23 @@ public final class Connection {
     @Nullable
     Path authorities;
 
+    @Option(
+            names = "--actor",
+            paramLabel = "NAME",
+            defaultValue = "${env:ALMANAC_ACTOR}",
+            description = "The person whom a write is recorded for. Also ALMANAC_ACTOR.")
+    @Nullable
+    String actor;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep retrying. Default: 30.")
     int timeoutSeconds = 30;
 
     public Almanac open() throws IOException {
         List<URI> nodes = nodes();
         Optional<ClusterConfig> local = localClusterOf(nodes);
-        ClientOptions options = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(timeoutSeconds));
+        ClientOptions options = ClientOptions.DEFAULT
+                .withDeadline(Duration.ofSeconds(timeoutSeconds))
+                .withActor(actor);
         if (authorities != null) {
             options = options.withTls(Authorities.in(authorities));
         } else if (local.isPresent()) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class HistoryTest extends ApiContract {
     @BeforeEach
@@ -34,7 +35,9 @@ class HistoryTest extends ApiContract {
         assertHas(changes.get(1), "{'version':2,'key':'a','row':{'sku':'a','name':'=1+1','price':'-1.5'}}");
         try (Wire poll = Wire.request(http, "GET " + table + "/changes?after=3&wait_ms=30000")) {
             http.delete(table + "/rows/c").ok();
-            assertHas(poll.reply().ok(), "{'changes':[{'version':4,'op':'delete','key':'c','row':null}],'version':4}");
+            assertHas(
+                    withoutAuthors(poll.reply().ok()),
+                    "{'changes':[{'version':4,'op':'delete','key':'c','row':null}],'version':4}");
         }
     }
 
@@ -48,7 +51,7 @@ class HistoryTest extends ApiContract {
         }
 
         assertHas(
-                http.get(table + "/changes?after=3&limit=1").ok(),
+                withoutAuthors(http.get(table + "/changes?after=3&limit=1").ok()),
                 "{'changes':[{'version':4,'op':'clear','key':'a','row':null},{'version':4,'op':'patch','key':'a','row':{'price':'7'}}]}");
         assertThat(column(http.get(table + "/changes?after=4&limit=1").ok().required("changes"), "op"))
                 .containsExactly("patch");
@@ -153,5 +156,11 @@ class HistoryTest extends ApiContract {
                 .containsExactly("A");
         assertThat(http.post(lookup, "{'keys':['a']}").status()).isEqualTo(400);
         assertThat(http.post(lookup, "{'version':4,'keys':['a']}").text()).contains("version_not_found");
+    }
+
+    private static JsonNode withoutAuthors(JsonNode page) {
+        page.required("changes")
+                .forEach(change -> ((ObjectNode) change).remove(List.of("time", "token_name", "actor")));
+        return page;
     }
 }

@@ -1,6 +1,7 @@
 package almanac.engine.commit;
 
 import almanac.engine.admit.Leases;
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
@@ -16,6 +17,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.storage.PackShares;
+import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TenantId;
 import almanac.engine.tenant.Token;
 import almanac.format.bytes.Address;
@@ -59,6 +61,7 @@ final class Draft implements AutoCloseable {
     private Leases.@Nullable Lease room;
     private @Nullable Long requiredTenantId;
     private Table table;
+    private Deadlines deadlines;
     private boolean changed;
 
     Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision, Leases outputs) {
@@ -67,6 +70,8 @@ final class Draft implements AutoCloseable {
         this.name = name;
         this.before = before;
         this.table = before.table();
+        Pointer pointer = before.pointer().value();
+        this.deadlines = pointer == null ? Deadlines.NONE : pointer.deadlines();
         this.hash = table.hash();
         this.revision = Math.max(Math.max(node.catalog().revision(), lastSwapRevision), generation());
     }
@@ -214,22 +219,53 @@ final class Draft implements AutoCloseable {
 
     /** Makes the next version from edits. */
     void edit(List<String> tokens, Run change) {
-        edit(tokens, 0, null, change);
+        edit(new Commit(Commit.Kind.EDIT, revision, node.scheduler().wallMillis(), tokens, 0, 0, change));
+    }
+
+    /** The same, for the clears of edits that have expired. */
+    void expire(Run change) {
+        edit(new Commit(Commit.Kind.EXPIRY, revision, node.scheduler().wallMillis(), List.of(), 0, 0, change));
     }
 
     /** The same, for the edits that an upload's file asks for. */
-    void edit(List<String> tokens, long upload, @Nullable FileChanges changes, Run change) {
+    void edit(Request request, long upload, FileChanges changes, Run change) {
         long now = node.scheduler().wallMillis();
-        Commit commit = new Commit(Commit.Kind.EDIT, revision, now, tokens, upload, 0, changes, change);
+        edit(new Commit(
+                Commit.Kind.EDIT,
+                revision,
+                now,
+                List.of(request.token()),
+                upload,
+                0,
+                changes,
+                change,
+                request.actor()));
+    }
+
+    private void edit(Commit commit) {
         set(new Table(table.snapshot().edit(stored(), commit), table.base()));
     }
 
-    /** Makes the next version from another base. */
+    /** Makes the next version from another base. Without a request, the cluster itself does that. */
     void replace(
-            Commit.Kind kind, String token, long upload, @Nullable FileChanges changes, Base base, List<Run> edits) {
+            Commit.Kind kind,
+            @Nullable Request request,
+            long upload,
+            @Nullable FileChanges changes,
+            Base base,
+            List<Run> edits) {
         long now = node.scheduler().wallMillis();
         long rows = base.file().rows();
-        Commit commit = new Commit(kind, revision, now, List.of(token), upload, rows, changes, Commit.NO_CHANGE);
+        Commit commit = new Commit(
+                kind,
+                revision,
+                now,
+                List.of(request == null ? Grant.ADMIN.token() : request.token()),
+                upload,
+                rows,
+                changes,
+                Commit.NO_CHANGE,
+                request == null ? "" : request.actor());
         Snapshot next = table.snapshot().replace(stored(), commit, base.encode(), edits);
         set(new Table(next.numbered(base.version()), base));
     }
@@ -248,6 +284,12 @@ final class Draft implements AutoCloseable {
     Base nextBase(Base.Content content) {
         return table.base()
                 .replace(nextVersion(), revision, content, node.settings().pastUploads());
+    }
+
+    void changeDeadlines(UnaryOperator<Deadlines> change) {
+        Deadlines next = change.apply(deadlines);
+        changed |= !next.equals(deadlines);
+        deadlines = next;
     }
 
     void set(Table next) {
@@ -290,7 +332,8 @@ final class Draft implements AutoCloseable {
         snapshot = snapshot.move(baseFile, place, place).moveChange(place);
         int freshBytes = pack.size() - freshStart;
         Table placed = new Table(counted(snapshot, pack.size() - shareStart), base);
-        Pointer pointer = Pointer.to(placed, pack.add(placed.snapshot().encode()), freshBytes);
+        Pointer pointer = Pointer.to(placed, pack.add(placed.snapshot().encode()), freshBytes)
+                .with(deadlines);
         pack.endShare(tag(), revision, shareStart);
         if (before.isInFlight()) {
             transaction.replaceValue(before.pointer(), pointer);
@@ -304,7 +347,7 @@ final class Draft implements AutoCloseable {
     private Snapshot counted(Snapshot snapshot, int fileBytes) {
         FileRef last = stored();
         if (last == null
-                || snapshot.commit().kind() != Commit.Kind.EDIT
+                || !snapshot.commit().kind().isOfEdits()
                 || snapshot.version() == before.table().version()) {
             return snapshot;
         }

@@ -13,7 +13,6 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Purged;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.protocol.Upload;
-import almanac.engine.tenant.Grant;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
 import almanac.format.snapshot.Base;
@@ -82,7 +81,7 @@ public final class PurgeOperations {
                 || !draft.guard(purge.guards())) {
             return null;
         }
-        Purged runs = purge.runs().advance(node, table, null);
+        Purged runs = purge.runs().advance(node, draft.name(), table, null);
         List<Key> needed = purge.erased().neededBy(node, table, runs.editsSince(purge.runs()), Lane.PROMPT);
         return needed.isEmpty() ? runs : null;
     }
@@ -95,8 +94,7 @@ public final class PurgeOperations {
             return new Outcome.Fenced();
         }
         if (table.exists()) {
-            draft.replace(
-                    Commit.Kind.DROP, Grant.ADMIN.token(), 0, null, draft.nextBase(Base.NONE.content()), List.of());
+            draft.replace(Commit.Kind.DROP, null, 0, null, draft.nextBase(Base.NONE.content()), List.of());
         }
         if (draft.generation() > 0) {
             new DraftPlacement(node, draft).remove();

@@ -7,6 +7,8 @@ import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.engine.core.Request;
+import almanac.engine.history.EditTags;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Edit;
@@ -47,10 +49,11 @@ final class RowEdits {
     /** About what handling a cell costs, in the bytes that could be copied meanwhile. */
     private static final int CELL_WORK = 16;
 
-    private record Saved(Map<Key, Value> entries, Map<Key, byte[]> fileRows) {}
+    private record Saved(Map<Key, Value> entries, Map<Key, byte[]> fileRows, Set<Key> erased) {}
 
     /** What one request has entered so far, and what it has read for that. */
     private static final class Entered {
+        final Request request;
         final Map<Key, Value> entries = new HashMap<>();
         /** The positions of the edits whose keys were edited after the version that they give, or may have been. */
         final List<Integer> outdated = new ArrayList<>();
@@ -61,6 +64,10 @@ final class RowEdits {
         int edits;
         long readBytes;
         long writtenBytes;
+
+        Entered(Request request) {
+            this.request = request;
+        }
     }
 
     private final Node node;
@@ -71,12 +78,14 @@ final class RowEdits {
     private final Charge charge;
     private final Portions portions;
     private final List<CellCheck> checks;
+    private final EditTags tags;
+    private final List<Operation.EditRows> requests;
     /** The edits of all the requests, in order. */
     private final List<Edit> all = new ArrayList<>();
 
     private final Map<Key, Value> written = new TreeMap<>();
     /** For the edits before {@link #readUpTo}, from where that portion began. */
-    private Saved saved = new Saved(Map.of(), Map.of());
+    private Saved saved = new Saved(Map.of(), Map.of(), Set.of());
 
     private int readUpTo;
     private long readBytes;
@@ -84,7 +93,13 @@ final class RowEdits {
     private long paidBytes;
 
     /** {@code paidBytes} is what the requests were charged for their entries. Any more goes on {@code charge}. */
-    RowEdits(Node node, Draft draft, EarlyReads earlyReads, Charge charge, long paidBytes) {
+    RowEdits(
+            Node node,
+            Draft draft,
+            EarlyReads earlyReads,
+            Charge charge,
+            long paidBytes,
+            List<Operation.EditRows> requests) {
         this.node = node;
         this.draft = draft;
         this.earlyReads = earlyReads;
@@ -95,11 +110,14 @@ final class RowEdits {
         this.paidBytes = paidBytes;
         EditPolicy policy = node.placement(draft.name()).policy();
         this.checks = table.exists() ? CellCheck.of(policy.effectiveRules(), table.schema()) : List.of();
+        this.requests = requests;
+        requests.forEach(rows -> all.addAll(rows.edits()));
+        this.tags = new EditTags(node, policy, all.stream().anyMatch(edit -> edit.expiresIn() != null));
     }
 
     /** Returns the outcomes of the first requests, and leaves the others for the next commit once this one is large. */
-    List<Outcome> apply(List<Operation.EditRows> requests) {
-        readFirst(requests);
+    List<Outcome> apply() {
+        readFirst();
         List<Outcome> outcomes = new ArrayList<>(requests.size());
         Set<String> tokens = new LinkedHashSet<>();
         int next = 0;
@@ -107,7 +125,8 @@ final class RowEdits {
             int from = next;
             next += rows.edits().size();
             outcomes.add(draft.once(rows.request(), () -> {
-                Entered entered = enter(from, from + rows.edits().size());
+                Entered entered =
+                        enter(rows.request(), from, from + rows.edits().size());
                 written.putAll(entered.entries);
                 writtenBytes += entered.writtenBytes;
                 tokens.add(rows.request().token());
@@ -118,6 +137,7 @@ final class RowEdits {
             }
         }
         if (!written.isEmpty()) {
+            draft.changeDeadlines(tags::addTo);
             draft.edit(List.copyOf(tokens), work(writtenBytes, () -> {
                 RunBuffer change = new RunBuffer();
                 written.forEach(change::add);
@@ -127,11 +147,10 @@ final class RowEdits {
         return outcomes;
     }
 
-    private void readFirst(List<Operation.EditRows> requests) {
+    private void readFirst() {
         List<Key> idempotencyKeys = new ArrayList<>(requests.size());
         for (Operation.EditRows rows : requests) {
             idempotencyKeys.add(draft.keyOf(rows.request()));
-            all.addAll(rows.edits());
         }
         // The rows are read meanwhile, since each may take round trips to the store.
         CompletableFuture<Integer> read = all.stream().anyMatch(this::readsEntry)
@@ -143,7 +162,7 @@ final class RowEdits {
 
     /** Returns the first edit that it has not read for. */
     private int readFrom(int from) {
-        saved = new Saved(Map.of(), Map.of());
+        saved = new Saved(Map.of(), Map.of(), Set.of());
         Portions.Portion<Saved> portion =
                 portions.next(all.size() - from, (layers, count) -> read(layers, all.subList(from, from + count)));
         saved = portion.rows();
@@ -156,10 +175,11 @@ final class RowEdits {
         Set<Key> entryKeys = new HashSet<>();
         for (Edit edit : edits) {
             if (readsEntry(edit)) {
-                (edit.readsRow() ? rowKeys : entryKeys).add(keyOf(table, edit));
+                (edit.readsRow() || mayExpireByDefault(edit) ? rowKeys : entryKeys).add(keyOf(table, edit));
             }
         }
         entryKeys.addAll(rowKeys);
+        Set<Key> erased = tags.erasedAmong(layers, table, rowKeys, ObjectStore.Lane.PROMPT);
         Map<Key, byte[]> fileRows = earlyReads.takeFileRows(table, rowKeys);
         var rows = meanwhile(
                 rowKeys,
@@ -167,7 +187,7 @@ final class RowEdits {
                         .find(layers, FileRows.Source.of(draft.name(), table), rowKeys, ObjectStore.Lane.PROMPT));
         Map<Key, Value> entries = earlyReads.entries(layers, table, entryKeys);
         fileRows.putAll(node.await(rows));
-        return new Saved(entries, fileRows);
+        return new Saved(entries, fileRows, erased);
     }
 
     /**
@@ -177,7 +197,14 @@ final class RowEdits {
     private boolean readsEntry(Edit edit) {
         boolean mayCount =
                 !table.base().notes().isEmpty() || !table.base().past().isEmpty();
-        return edit.readsRow() || edit.unchangedSince() != null || (edit.op() == Edit.Op.DELETE && mayCount);
+        return edit.readsRow()
+                || edit.unchangedSince() != null
+                || (edit.op() == Edit.Op.DELETE && mayCount)
+                || mayExpireByDefault(edit);
+    }
+
+    private boolean mayExpireByDefault(Edit edit) {
+        return edit.op() == Edit.Op.DELETE && edit.expiresIn() == null && tags.hasDefault();
     }
 
     private <T> CompletableFuture<Map<Key, T>> meanwhile(Set<Key> keys, Supplier<Map<Key, T>> read) {
@@ -187,11 +214,11 @@ final class RowEdits {
     }
 
     /** Throws the refusal of the first edit that fails. */
-    private Entered enter(int from, int to) {
+    private Entered enter(Request request, int from, int to) {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
-        Entered entered = new Entered();
+        Entered entered = new Entered(request);
         for (int next = from; next < to; ) {
             readUpTo = next < readUpTo ? readUpTo : readFrom(next);
             List<Edit> edits = all.subList(next, Math.min(to, readUpTo));
@@ -253,7 +280,10 @@ final class RowEdits {
             case PATCH -> patch(current, file, cells);
         };
         checkSize(key, entry.over(file));
-        Value value = entry.encode();
+        boolean deletesUnfiled =
+                mayExpireByDefault(edit) && file == null && !saved.erased().contains(key);
+        Value value = entry.tagged(tags.of(entered.request, edit.expiresIn(), deletesUnfiled))
+                .encode();
         entered.writtenBytes += sizeOf(value) - sizeOf(entered.entries.put(key, value));
         entered.readBytes += (fileRow == null ? 0 : fileRow.length) + (builds ? sizeOf(before) : 0);
         if (entered.readBytes > Limits.BATCH_READ_BYTES || entered.writtenBytes > Limits.BATCH_WRITE_BYTES) {

@@ -72,6 +72,7 @@ final class TableOperations {
             case Operation.Fold fold -> fold(fold);
             case Operation.Purge purge -> new PurgeOperations(node, draft).purge(purge);
             case Operation.Wipe wipe -> new PurgeOperations(node, draft).wipe(wipe);
+            case Operation.Expire expire -> new ExpiredEdits(node, draft).clear(expire);
             case Operation.Relocate(long claimsBefore) -> relocate(claimsBefore);
             case Operation.EditRows _, Operation.Settle _ -> throw new IllegalArgumentException("it goes in a batch");
         };
@@ -80,7 +81,7 @@ final class TableOperations {
     private Outcome create(Request request, Schema schema) {
         if (!table.exists()) {
             Base base = table.base().create(draft.nextVersion(), schema);
-            draft.replace(Commit.Kind.CREATE, request.token(), 0, null, base, List.of());
+            draft.replace(Commit.Kind.CREATE, request, 0, null, base, List.of());
             placement.giveHolders();
         } else if (!table.schema().hasShapeOf(schema)) {
             throw ErrorCode.TABLE_EXISTS.because("The table exists with key "
@@ -97,8 +98,7 @@ final class TableOperations {
         node.catalog().awaitRevision(draft.generation());
         byte[] settings =
                 Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
-        draft.replace(
-                Commit.Kind.DROP, request.token(), 0, null, draft.nextBase(new Base.Dropped(settings)), List.of());
+        draft.replace(Commit.Kind.DROP, request, 0, null, draft.nextBase(new Base.Dropped(settings)), List.of());
         placement.remove();
         return new Outcome.Committed(draft.table().version());
     }

@@ -390,7 +390,7 @@ final class TableWriter {
         }
         // Settings change only with the table's pointer, so edits that meet older ones fail their swap.
         node.catalog().awaitRevision(settingsRevision);
-        return new RowEdits(node, draft, earlyReads, charge, paidBytes).apply(edits);
+        return new RowEdits(node, draft, earlyReads, charge, paidBytes, edits).apply();
     }
 
     /** A lost run stops edits, which no copy could show, but not the writes that lead to the table's replacement. */

@@ -1,11 +1,13 @@
 package almanac.engine.commit;
 
 import almanac.engine.admit.Budget;
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Request;
+import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
@@ -274,10 +276,11 @@ final class UploadOperations {
     /** A file that changes nothing makes no version. */
     private Outcome.Ended edit(Operation.CommitEdits commit) {
         Upload upload = commit.upload();
+        EditTags tags = new EditTags(node, upload.policy(), /* mayExpire= */ false);
         Run change;
         try {
             authorize(upload);
-            change = commit.export().entries(node, upload, table, ObjectStore.Lane.PROMPT);
+            change = commit.export().entries(node, upload, table, tags, ObjectStore.Lane.PROMPT);
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
@@ -285,11 +288,8 @@ final class UploadOperations {
             return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
         }
         if (!change.isEmpty()) {
-            draft.edit(
-                    List.of(upload.request().token()),
-                    upload.id(),
-                    commit.export().changes(),
-                    change);
+            draft.changeDeadlines(tags::addTo);
+            draft.edit(upload.request(), upload.id(), commit.export().changes(), change);
         }
         return commit.export().end(upload, draft.table(), commit.digest());
     }
@@ -329,7 +329,7 @@ final class UploadOperations {
         Base.Live content = rebased.contentOf(table, replacement);
         draft.replace(
                 restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
-                upload.request().token(),
+                upload.request(),
                 upload.id(),
                 replacement.knownChanges(),
                 new Succession(node, history, draft, upload, work)
@@ -338,6 +338,9 @@ final class UploadOperations {
                                         ? content
                                         : content.uploadedAt(node.scheduler().wallMillis())),
                 rebased.editsOver(table, replacement));
+        if (restores) {
+            draft.changeDeadlines(Deadlines::restored);
+        }
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
             placement.bringBack(dropped, content.file().shards());
         } else {

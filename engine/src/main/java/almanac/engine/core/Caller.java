@@ -1,5 +1,7 @@
 package almanac.engine.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param abandonsHistory whether the write may give up history and outcomes that can't be read. It is no part of the request that
  *     the key stands for, so a retry may add it
  * @param tenantId the id that the tenant had when the write was first sent, if the writer told it
+ * @param actor the person that the token acts for, or empty. A retry may name another
  */
 public record Caller(
         String token,
@@ -17,9 +20,10 @@ public record Caller(
         boolean isKeyOwn,
         byte @Nullable [] asSent,
         boolean abandonsHistory,
-        @Nullable Long tenantId) {
+        @Nullable Long tenantId,
+        String actor) {
     public Caller(String token, String idempotencyKey, boolean isKeyOwn) {
-        this(token, idempotencyKey, isKeyOwn, null, false, null);
+        this(token, idempotencyKey, isKeyOwn, null, false, null, "");
     }
 
     public Caller(String token, String idempotencyKey) {
@@ -34,14 +38,22 @@ public record Caller(
     }
 
     public Caller sentAs(byte @Nullable [] digest) {
-        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory, tenantId);
+        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory, tenantId, actor);
     }
 
     public Caller abandoningHistory(boolean abandons) {
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons, tenantId);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons, tenantId, actor);
     }
 
     public Caller inTenant(@Nullable Long id) {
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, id);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, id, actor);
+    }
+
+    public Caller actingFor(String person) {
+        if (person.getBytes(UTF_8).length > Limits.ACTOR_BYTES) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "An Almanac-Actor has at most " + Limits.ACTOR_BYTES + " bytes, once it is decoded.");
+        }
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, tenantId, person);
     }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How writes treat a table's edits and its last file, and what they must pass. A null leaves the choice to the next in line: see {@link #or}.
  *
  * @param maxRemovedPercent 100 holds back nothing
+ * @param deletionsExpireIn the seconds for which deletions of keys that the last file lacks are held, or {@link #NEVER}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record EditPolicy(
@@ -17,18 +18,20 @@ public record EditPolicy(
         @Nullable Double settleHours,
         @Nullable Boolean allowShrink,
         @Nullable Double maxRemovedPercent,
-        @Nullable ColumnRules rules) {
+        @Nullable ColumnRules rules,
+        @Nullable Long deletionsExpireIn) {
     public static final EditPolicy UNSET = new EditPolicy(null, null, null);
     private static final double DEFAULT_SETTLE_HOURS = 12;
 
     public static final double ANY_PERCENT = 100;
+    public static final long NEVER = 0;
 
     public EditPolicy(Terms.@Nullable OnClash onClash, @Nullable Double settleHours, @Nullable Boolean allowShrink) {
-        this(onClash, settleHours, allowShrink, null, null);
+        this(onClash, settleHours, allowShrink, null, null, null);
     }
 
     public EditPolicy with(ColumnRules next) {
-        return new EditPolicy(onClash, settleHours, allowShrink, maxRemovedPercent, next);
+        return new EditPolicy(onClash, settleHours, allowShrink, maxRemovedPercent, next, deletionsExpireIn);
     }
 
     /** An upload's options go before its table's settings, and those before the cluster's. */
@@ -38,7 +41,8 @@ public record EditPolicy(
                 settleHours != null ? settleHours : next.settleHours,
                 allowShrink != null ? allowShrink : next.allowShrink,
                 maxRemovedPercent != null ? maxRemovedPercent : next.maxRemovedPercent,
-                rules != null ? rules : next.rules);
+                rules != null ? rules : next.rules,
+                deletionsExpireIn != null ? deletionsExpireIn : next.deletionsExpireIn);
     }
 
     public Terms.OnClash effectiveOnClash() {
@@ -59,5 +63,9 @@ public record EditPolicy(
 
     public ColumnRules effectiveRules() {
         return requireNonNullElse(rules, ColumnRules.NONE);
+    }
+
+    public long effectiveDeletionsExpireIn() {
+        return requireNonNullElse(deletionsExpireIn, NEVER);
     }
 }

@@ -20,6 +20,8 @@ public final class Limits {
     public static final int BATCH_WRITE_BYTES = 64 << 20;
 
     public static final int JSON_BYTES = 16 << 20;
+    public static final int ACTOR_BYTES = 128;
+    public static final long EXPIRY_SECONDS = 100L * 365 * 86_400;
     public static final int IDEMPOTENCY_KEY_CHARS = 255;
     public static final long UPLOAD_BYTES = 100L << 30;
     public static final long UPLOAD_ROWS = 2_000_000_000L;

@@ -1,6 +1,7 @@
 package almanac.engine.core;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
@@ -23,7 +24,12 @@ public record Request(
         String token,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandonsHistory,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tenantId) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tenantId,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String actor) {
+    public Request {
+        actor = requireNonNullElse(actor, "");
+    }
+
     private static final int KEY_BYTES = 16;
     private static final int DIGEST_BYTES = 16;
 
@@ -39,7 +45,8 @@ public record Request(
                 caller.token(),
                 caller.asSent(),
                 caller.abandonsHistory(),
-                caller.tenantId());
+                caller.tenantId(),
+                caller.actor());
     }
 
     /**
@@ -50,13 +57,27 @@ public record Request(
         Request bare = of(caller, content);
         Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
         return new Request(
-                bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent, bare.abandonsHistory, bare.tenantId);
+                bare.key,
+                whole.digest,
+                bare.fingerprint,
+                bare.token,
+                bare.asSent,
+                bare.abandonsHistory,
+                bare.tenantId,
+                bare.actor);
     }
 
     /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
     public static Request unread(Caller caller) {
         return new Request(
-                keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null, false, caller.tenantId());
+                keyOf(caller),
+                requireNonNull(caller.asSent()),
+                0,
+                caller.token(),
+                null,
+                false,
+                caller.tenantId(),
+                caller.actor());
     }
 
     public static boolean isOfUnread(byte @Nullable [] digest) {

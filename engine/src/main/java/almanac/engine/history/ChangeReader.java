@@ -13,11 +13,11 @@ import almanac.engine.storage.Portions;
 import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
+import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
-import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class ChangeReader {
     private final Charge charge;
     private final Portions portions;
     private final long oldestVersion;
+    private final @Nullable String onlyKey;
 
     private @Nullable Table table;
     /** What is left of the commit that is being read. */
@@ -45,7 +47,8 @@ final class ChangeReader {
     private long rowBytes;
     private long nameBytes;
 
-    ChangeReader(TableName name, Node node, Charge charge, long oldestVersion) {
+    ChangeReader(TableName name, Node node, Charge charge, long oldestVersion, @Nullable String onlyKey) {
+        this.onlyKey = onlyKey;
         this.name = name;
         this.node = node;
         this.charge = charge;
@@ -53,25 +56,32 @@ final class ChangeReader {
         this.oldestVersion = oldestVersion;
     }
 
-    /** {@code commits} are those after {@code after}, in order. */
-    Reads.Changes page(Deque<Snapshot> commits, long after, long latest, int limit) {
+    /** Null if no row of the table can have it. */
+    static @Nullable Key keyIn(Table table, String key) {
+        byte[] stored = table.schema().storedKey(key);
+        return stored == null ? null : Key.of(table.hash(), stored);
+    }
+
+    Reads.Changes page(LaterCommits later, long latest, int limit) {
+        Deque<Snapshot> commits = later.snapshots();
         List<Reads.Change> changes = new ArrayList<>();
-        long through = after;
+
         while (!commits.isEmpty()
                 && entries.isEmpty()
                 && changes.size() < limit
                 && rowBytes + nameBytes < PageCost.PAGE_BYTES) {
             Snapshot snapshot = commits.remove();
-            through++;
-            if (snapshot.commit().kind() == Commit.Kind.EDIT) {
+
+            if (snapshot.commit().kind().isOfEdits()) {
                 begin(snapshot);
                 addRows(changes);
             } else {
-                changes.add(new Reads.Change(snapshot.version(), snapshot.commit(), null, null, false, false));
+                changes.add(new Reads.Change(snapshot.version(), snapshot.commit(), null, null, false, false, null));
             }
         }
         // They take no memory yet, but the charge tells whether the reply is a light one.
         charge.force(Math.min(nameBytes, Limits.LIGHT_BYTES));
+        long through = commits.isEmpty() ? later.through() : commits.element().version() - 1;
         return part(changes, through, through < latest);
     }
 
@@ -93,9 +103,17 @@ final class ChangeReader {
 
     private void begin(Snapshot snapshot) {
         Run change = snapshot.commit().change();
+        table = node.snapshots().withBase(snapshot);
+        if (onlyKey != null) {
+            List<Key> keys = Stream.ofNullable(keyIn(table, onlyKey)).toList();
+            entries = List.copyOf(node.layers()
+                    .find(Run.layers(List.of(change)), keys, Lane.PROMPT)
+                    .entrySet());
+            nameBytes += PageCost.namesBytes(table.schema()) * entries.size();
+            return;
+        }
         long rows = change.inserts().rows() + change.deletes().rows();
         charge.awaitInTurn(2 * change.bytes() + PageCost.ROW_BYTES * rows);
-        table = node.snapshots().withBase(snapshot);
         nameBytes += PageCost.namesBytes(table.schema()) * rows;
         MergeCursor at = node.layers().open(Run.layers(List.of(change)), table.hash(), Slice.ALL, Lane.PROMPT);
         entries = new ArrayList<>();
@@ -125,7 +143,14 @@ final class ChangeReader {
                 changes.add(
                         partial
                                 ? partial(of, key, entry.getValue())
-                                : new Reads.Change(of.version(), of.snapshot().commit(), key, row, false, false));
+                                : new Reads.Change(
+                                        of.version(),
+                                        of.snapshot().commit(),
+                                        key,
+                                        row,
+                                        false,
+                                        false,
+                                        EntryTags.of(entry.getValue()).author()));
             }
             charge.force(rowBytes - before);
             entries = entries.subList(fileRows.count(), entries.size());
@@ -150,6 +175,7 @@ final class ChangeReader {
                 key,
                 clears && cells.isEmpty() ? null : cells,
                 true,
-                clears && !cells.isEmpty());
+                clears && !cells.isEmpty(),
+                EntryTags.of(value).author());
     }
 }

@@ -13,6 +13,7 @@ import almanac.format.cells.KeyKind;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
+import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
@@ -177,7 +178,8 @@ final class HeldEdits {
                         columns,
                         entry.presence() == Entry.Presence.PRESENT,
                         clash,
-                        entry.version()));
+                        entry.version(),
+                        EntryTags.decode(entry.tags())));
             }
         }
         return held;

@@ -8,13 +8,12 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.storage.LocalTables;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * they hold goes on the charge that they are given.
  */
 public final class Reads {
-    private static final int MAX_COMMITS_PER_PAGE = 256;
-    private static final int COMMIT_BYTES = 1000;
+    static final int COMMIT_BYTES = 1000;
 
     public record Committed(long version, Commit commit) {}
 
@@ -40,6 +38,7 @@ public final class Reads {
      * @param row null for a deletion
      * @param partial whether the file beneath it has expired, so that a patch has only its cells, and a clear no row
      * @param followsClear whether it is such a patch, and its commit first ended the key's edits
+     * @param author null unless the entry tells
      */
     public record Change(
             long version,
@@ -47,7 +46,8 @@ public final class Reads {
             @Nullable String key,
             @Nullable Map<String, String> row,
             boolean partial,
-            boolean followsClear) {}
+            boolean followsClear,
+            EntryTags.@Nullable Author author) {}
 
     /**
      * @param row the table's, or null if it has none
@@ -61,7 +61,8 @@ public final class Reads {
             List<String> columns,
             boolean put,
             boolean clash,
-            long version) {}
+            long version,
+            EntryTags tags) {}
 
     /**
      * A page holds whole commits.
@@ -140,6 +141,12 @@ public final class Reads {
 
     /** The changes after a version, in order. If there are none yet, waits for some. */
     public Changes changes(TableName name, long after, int limit, long waitMillis, Charge charge) {
+        return changes(name, after, null, limit, waitMillis, charge);
+    }
+
+    /** @param key unless it is null, edits of other keys are left out. Whole commits, which may have changed it too, are not */
+    public Changes changes(
+            TableName name, long after, @Nullable String key, int limit, long waitMillis, Charge charge) {
         Snapshot known = history.latest(name).snapshot();
         if (after < 0 || after > known.version()) {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
@@ -147,21 +154,10 @@ public final class Reads {
         node.catalog().awaitUntil(() -> node.pointer(name).get().version() > after, waitMillis);
         history.chargeBase(name, charge);
         Table current = node.table(name);
-        Snapshot latest = current.snapshot();
-        long last = Math.min(latest.version(), after + Math.min(limit, MAX_COMMITS_PER_PAGE));
         return History.unlessExpired(node, name, () -> {
-            charge.awaitInTurn(COMMIT_BYTES * (last - after));
-            Deque<Snapshot> snapshots = new ArrayDeque<>();
-            Snapshot snapshot = latest;
-            for (long version = last; version > after; version--) {
-                snapshot = history.find(snapshot, version);
-                if (snapshot == null || !history.keepsChangeOf(snapshot.commit())) {
-                    throw History.expired();
-                }
-                snapshots.addFirst(snapshot);
-            }
-            return new ChangeReader(name, node, charge, current.base().oldestVersion())
-                    .page(snapshots, after, latest.version(), limit);
+            LaterCommits commits = LaterCommits.of(node, history, current.snapshot(), after, key, limit, charge);
+            return new ChangeReader(name, node, charge, current.base().oldestVersion(), key)
+                    .page(commits, current.version(), limit);
         });
     }
 

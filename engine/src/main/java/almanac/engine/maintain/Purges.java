@@ -134,7 +134,7 @@ public final class Purges {
         ObjectWriter objects = new ObjectWriter(node, claim.id(), 1)
                 .labelled(new Label(name, claim.id()))
                 .freeingRoom();
-        Purged runs = Purged.NOTHING.advance(node, table, () -> objects);
+        Purged runs = Purged.NOTHING.advance(node, name, table, () -> objects);
         DeletedRows first = DeletedRows.of(node, name, table, runs.edits(), objects);
         DeletedRows deleted = first.in(
                 first.file().differences().isEmpty()
@@ -173,7 +173,7 @@ public final class Purges {
                     || !node.catalog().holds(noOtherPurge)) {
                 break;
             }
-            Purged next = runs.advance(node, now, () -> objects);
+            Purged next = runs.advance(node, name, now, () -> objects);
             deleted = deleted.after(node, name, now, next.editsSince(runs), objects);
             runs = next;
         }

@@ -4,6 +4,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
+import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -68,7 +69,7 @@ public record ChangedExport(
     }
 
     /** Those of the table's next version. Throws the refusal, if there is one. */
-    public Run entries(Node node, Upload upload, Table table, Lane lane) {
+    public Run entries(Node node, Upload upload, Table table, EditTags tags, Lane lane) {
         upload.checks().check(table);
         if (!table.schema().hasKeyOf(schema)) {
             throw UploadChecks.conflict(table, "The table has another key column by now. Export it again.");
@@ -80,7 +81,9 @@ public record ChangedExport(
                             table,
                             upload.base(),
                             edits,
-                            upload.columns().rules(table))
+                            upload.columns().rules(table),
+                            tags,
+                            upload.request())
                     .run(lane);
         } catch (AlmanacException e) {
             throw e.code() != ErrorCode.CONFLICT

@@ -2,6 +2,7 @@ package almanac.engine.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifAbsent the row must not exist
  * @param unchangedSince neither an edit of the key nor an upload may have come after this version. Unlike an ETag, it tells of
  *     an edit that saved the same value again
+ * @param expiresIn the seconds after which the key is cleared, or {@link EditPolicy#NEVER}. Null leaves a deletion's to the table
  */
 public record Edit(
         Op op,
@@ -24,7 +26,8 @@ public record Edit(
         Map<String, String> row,
         @Nullable List<String> ifMatch,
         boolean ifAbsent,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unchangedSince) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unchangedSince,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresIn) {
     public enum Op {
         PUT,
         PATCH,
@@ -40,6 +43,24 @@ public record Edit(
         if (key.getBytes(UTF_8).length > Limits.KEY_BYTES) {
             throw ErrorCode.TOO_LARGE.because("A key has at most " + Limits.KEY_BYTES + " bytes.");
         }
+        if (expiresIn != null && op != Op.PUT && op != Op.DELETE) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "Only a put or a delete takes expires_in, since an expiry ends all of a row's edits. Put the whole row.");
+        }
+    }
+
+    public Edit(
+            Op op,
+            String key,
+            Map<String, String> row,
+            @Nullable List<String> ifMatch,
+            boolean ifAbsent,
+            @Nullable Long unchangedSince) {
+        this(op, key, row, ifMatch, ifAbsent, unchangedSince, null);
+    }
+
+    public Edit expiringIn(@Nullable Long seconds) {
+        return new Edit(op, key, row, ifMatch, ifAbsent, unchangedSince, seconds);
     }
 
     public Edit(Op op, String key, Map<String, String> row, @Nullable List<String> ifMatch, boolean ifAbsent) {

@@ -1,10 +1,12 @@
 package almanac.engine.protocol;
 
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Request;
 import almanac.engine.port.PointerStore;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
+import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
@@ -27,6 +29,7 @@ public sealed interface Operation {
             case Fold fold -> fold.output().inlineBytes();
             case CommitEdits commit -> commit.export().bytes();
             case Purge purge -> purge.file().inlineBytes();
+            case Expire expire -> 3L * expire.keys().bytes().length;
             default -> 0;
         };
     }
@@ -134,6 +137,18 @@ public sealed interface Operation {
     /** Drops a table of a tenant that is being deleted, with its history and its outcomes. {@code guard} is the tenant's record. */
     @JsonTypeName("wipe")
     record Wipe(PointerStore.Condition guard) implements Operation {}
+
+    /**
+     * Clears those of the keys whose edits are still due at a steady time.
+     *
+     * @param keys in their stored form
+     * @param end null unless they are the last of their sweep
+     */
+    @JsonTypeName("expire")
+    record Expire(Keys keys, long nowMillis, @Nullable End end) implements Operation {
+        /** As {@link Deadlines#swept} takes them. */
+        public record End(long sweepsBefore, long leftMillis) {}
+    }
 
     /** Copies the table's files out of the packs of old claims. */
     @JsonTypeName("relocate")

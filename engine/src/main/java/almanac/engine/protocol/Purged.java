@@ -1,26 +1,36 @@
 package almanac.engine.protocol;
 
+import almanac.engine.catalog.Deadlines;
+import almanac.engine.core.TableName;
 import almanac.engine.history.ClearedKeys;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.Nearby;
 import almanac.format.cells.Key;
+import almanac.format.keyed.EntryTags;
+import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
 import almanac.format.rule.Notes;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public record Purged(
         long first, long through, long newestDropped, List<Run> seen, List<Run> edits, List<Run> outcomes) {
     public static final Purged NOTHING = new Purged(0, 0, 0, List.of(), List.of(), List.of());
+
+    /** They may be wide. */
+    private static final int ROWS_AT_ONCE = 64;
 
     /** What the next round would read. */
     public long bytesBehind(Snapshot snapshot) {
@@ -52,17 +65,20 @@ public record Purged(
     }
 
     /** Without {@code objects}, all new files stay inline. */
-    public Purged advance(Node node, Table table, @Nullable Supplier<ObjectWriter> objects) {
+    public Purged advance(Node node, TableName name, Table table, @Nullable Supplier<ObjectWriter> objects) {
         Snapshot snapshot = table.snapshot();
         List<Run> unseenEdits = unseen(snapshot.edits());
         AtomicLong dropped = new AtomicLong(newestDropped);
         Run moreEdits = rewrite(node, table, unseenEdits, objects, slice -> {
             Set<Key> needless = through > 0 ? Set.of() : needlessClears(node, table, unseenEdits, slice);
+            Set<Key> unexpiring = through > 0 ? Set.of() : expiringDeletionsOfRows(node, name, table, slice);
             return (at, out) -> {
                 if (needless.contains(at.key())) {
                     dropped.accumulateAndGet(at.version(), Math::max);
                 } else if (at.version() > through) {
-                    out.add(at.key(), at.value());
+                    out.add(
+                            at.key(),
+                            through > 0 ? at.value() : erased(table, at.value(), unexpiring.contains(at.key())));
                 }
             };
         });
@@ -96,6 +112,42 @@ public record Purged(
                 table.version(),
                 (noted, cellCount) ->
                         Notes.haveLastingValue(noted, cellCount) && !Notes.areOfErasedRow(noted, cellCount));
+    }
+
+    /** An entry without a row loses its author. A deletion whose row is erased must last, or the next file would bring that back. */
+    private static Value erased(Table table, Value entry, boolean erasesRow) {
+        boolean isDeletion = entry.kind().deletes();
+        EntryTags tags = isDeletion || entry.holdsNothing() ? EntryTags.of(entry) : EntryTags.NONE;
+        EntryTags left = isDeletion && !erasesRow ? tags.withoutAuthor() : EntryTags.NONE;
+        return left.equals(tags)
+                ? entry
+                : entry.entry(table.schema().cellCount(), null)
+                        .tagged(left.encode())
+                        .encode();
+    }
+
+    private static Set<Key> expiringDeletionsOfRows(Node node, TableName name, Table table, Slice slice) {
+        Set<Key> filed = new HashSet<>();
+        if (node.pointer(name).get().deadlines().equals(Deadlines.NONE)) {
+            return filed;
+        }
+        KeyBatch keys = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
+                .walk(
+                        Run.layers(table.snapshot().edits()),
+                        slice,
+                        at -> at.kind().deletes() && at.value().dueMillis() != Deadlines.NEVER)
+                .keys();
+        if (keys.count() > 0) {
+            node.fileRows().openIfUnheld(FileRows.Source.of(name, table));
+        }
+        IntStream.range(0, keys.count())
+                .mapToObj(keys::key)
+                .gather(Gatherers.windowFixed(ROWS_AT_ONCE))
+                .toList()
+                .forEach(some -> filed.addAll(node.fileRows()
+                        .find(FileRows.Source.of(name, table), some, Lane.BULK)
+                        .keySet()));
+        return filed;
     }
 
     /** From the first that is new or was merged, so that what it holds is hidden by all that hid it before. */

@@ -80,7 +80,12 @@ public record RuleOptions(
 
     EditPolicy policy() {
         return new EditPolicy(
-                onClash, null, allowShrink, Boolean.TRUE.equals(allowShrink) ? EditPolicy.ANY_PERCENT : null, null);
+                onClash,
+                null,
+                allowShrink,
+                Boolean.TRUE.equals(allowShrink) ? EditPolicy.ANY_PERCENT : null,
+                null,
+                null);
     }
 
     /** Throws unless each names a column of the table, and all the names differ afterwards. */

@@ -9,7 +9,9 @@ import almanac.engine.core.ColumnRules;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
+import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -49,7 +51,11 @@ public final class HandEditing {
 
     /** @param asIfUnedited keys without a row whose edits all came after the base, and have been cleared */
     private record Found(
-            Map<Key, Value> held, Map<Key, byte[]> file, Map<Key, LaterEdits.Places> edited, Set<Key> asIfUnedited) {}
+            Map<Key, Value> held,
+            Map<Key, byte[]> file,
+            Map<Key, LaterEdits.Places> edited,
+            Set<Key> asIfUnedited,
+            Set<Key> erased) {}
 
     private final Node node;
     private final TableName name;
@@ -57,6 +63,8 @@ public final class HandEditing {
     private final long base;
     private final HandEdits edits;
     private final List<CellCheck> checks;
+    private final EditTags tags;
+    private final Request request;
     private final List<String> columns;
 
     /** For each of the table's cells, its position in the file, or -1 if the column came after the base. */
@@ -69,7 +77,17 @@ public final class HandEditing {
     private long listedBytes;
     private long conflicts;
 
-    public HandEditing(Node node, TableName name, Table table, long base, HandEdits edits, ColumnRules rules) {
+    public HandEditing(
+            Node node,
+            TableName name,
+            Table table,
+            long base,
+            HandEdits edits,
+            ColumnRules rules,
+            EditTags tags,
+            Request request) {
+        this.tags = tags;
+        this.request = request;
         this.checks = CellCheck.of(rules, table.schema());
         this.node = node;
         this.name = name;
@@ -110,7 +128,8 @@ public final class HandEditing {
                             found.held().get(key),
                             found.file().get(key),
                             Objects.requireNonNull(found.edited().get(key)),
-                            found.asIfUnedited().contains(key));
+                            found.asIfUnedited().contains(key),
+                            found.erased().contains(key));
                 }
                 return true;
             });
@@ -135,7 +154,8 @@ public final class HandEditing {
                 held,
                 file,
                 laterEdits.ofEarlierUploads(reader, keys, lane),
-                laterEdits.uneditedAtBase(reader, clearedAway, lane));
+                laterEdits.uneditedAtBase(reader, clearedAway, lane),
+                tags.erasedAmong(reader, table, keys, lane));
     }
 
     private boolean keepsNames(Table end) {
@@ -169,7 +189,8 @@ public final class HandEditing {
             @Nullable Value held,
             byte @Nullable [] stored,
             LaterEdits.Places edited,
-            boolean isAsIfUnedited) {
+            boolean isAsIfUnedited,
+            boolean isErased) {
         long version = table.version() + 1;
         Row file = Row.decode(stored, columns.size());
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
@@ -204,7 +225,10 @@ public final class HandEditing {
         if (reversesRow || !contested.isEmpty()) {
             note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
-            entries.add(key, entry.deleted(version, table.remembersEditsAfter()));
+            entries.add(
+                    key,
+                    entry.deleted(version, table.remembersEditsAfter())
+                            .tagged(tags.of(request, null, file == null && !isErased)));
         } else {
             // A row that a later upload took out comes back whole, since no upload drops an edit.
             add(
@@ -227,7 +251,7 @@ public final class HandEditing {
             throw conflict("With its later changes, row " + Problem.quote(key.text()) + " would have more than "
                     + Limits.ROW_BYTES + " bytes. Shorten it in the file.");
         }
-        Value value = entry.encode();
+        Value value = entry.tagged(tags.of(request, null, false)).encode();
         entryBytes += value.bytes().length;
         if (entryBytes > Limits.BATCH_WRITE_BYTES) {
             throw ErrorCode.TOO_LARGE.because("The edits of the rows that the file changes would hold more than "

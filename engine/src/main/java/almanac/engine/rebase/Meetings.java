@@ -76,7 +76,7 @@ final class Meetings {
     }
 
     private void holdOne(Batch batch) {
-        if (replacement.merged() != null && isLeftByReplace(batch.entry)) {
+        if (isLeftByReplace(batch.entry)) {
             return;
         }
         if (mode == Round.Mode.RETRACT) {
@@ -97,7 +97,7 @@ final class Meetings {
         boolean lists = hidesAll || rule.isCounted();
 
         // What an earlier round made of the key lies above the table's runs, so it must be hidden.
-        if (corrects || batch.earlier.exists()) {
+        if (corrects || (batch.earlier.exists() && !isLeftByReplace(batch.earlier))) {
             ValueAt entry = corrects ? batch.entry : batch.earlier;
             earlierRule.meet(
                     entry,
@@ -139,7 +139,10 @@ final class Meetings {
     /** A replace after the merge's base may or may not have kept the entry of a cleared key, so that must not count. */
     private boolean isLeftByReplace(ValueAt entry) {
         long editedAt = EntryBytes.versionAt(entry.bytes, entry.from);
-        return editedAt > terms.base() && editedAt < tenure && entry.toValue().holdsNothing();
+        return replacement.merged() != null
+                && editedAt > terms.base()
+                && editedAt < tenure
+                && entry.toValue().holdsNothing();
     }
 
     /** Even one that holds nothing tells that its key was edited after the upload that began the tenure. */

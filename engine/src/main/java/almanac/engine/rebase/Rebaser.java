@@ -52,6 +52,9 @@ public final class Rebaser {
     /** This part of a slice shows in which columns most edits clash. */
     private static final int SAMPLE_SHARE = 32;
 
+    /** Or more, if that part has fewer entries than about this. */
+    private static final int SAMPLE_ENTRIES = 16;
+
     /** What the previous file would make of the edits if it came again, at any time before {@code untilMillis}. */
     public record Rehearsal(Table table, Rebased rebased, long untilMillis) {}
 
@@ -216,7 +219,9 @@ public final class Rebaser {
         RebaseRule rule = planned.rule(table, replacement);
         int sampleBytes =
                 Math.max(node.sizes().sliceBytes() / SAMPLE_SHARE, node.sizes().inlineMergeBytes());
-        Slice slice = new Slice(Slice.bitsFor(edits, sampleBytes), 0);
+        long entries = edits.stream().mapToLong(layer -> layer.files().rows()).sum();
+        int bits = Math.min(Slice.bitsFor(edits, sampleBytes), Slice.bitsToSplit(entries, SAMPLE_ENTRIES));
+        Slice slice = new Slice(Math.max(bits, Slice.bitsFor(edits, node.sizes().sliceBytes())), 0);
         try {
             batches.feed(batches.ofEdits(edits, 0, List.of(), slice, Batches.limitOfSlice()), batch -> {
                 while (batch.next()) {

@@ -12,10 +12,12 @@ import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.engine.history.EditTags;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
@@ -323,7 +325,7 @@ final class UploadWorkflow {
                     .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
         }
         Table table = checkedTable();
-        export.entries(node, upload, table, ObjectStore.Lane.BULK);
+        export.entries(node, upload, table, new EditTags(node, EditPolicy.UNSET, false), ObjectStore.Lane.BULK);
         return close(export.end(upload, table, digest));
     }
 

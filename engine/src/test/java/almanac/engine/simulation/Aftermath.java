@@ -3,7 +3,9 @@ package almanac.engine.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.clean.Sweep;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
@@ -54,6 +56,21 @@ final class Aftermath {
                 () -> pointers.names(Upload.FAMILY).stream()
                         .filter(id -> pointers.get(Upload.FAMILY, id).progress().state() != Upload.State.OPEN)
                         .toList());
+        becomesEmpty(
+                STRAGGLERS_MILLIS,
+                "tables with edits that expire",
+                () -> pointers.names(Pointer.FAMILY).stream()
+                        .filter(name -> {
+                            Pointer pointer = pointers.get(Pointer.FAMILY, name);
+                            return pointer.exists() && pointer.deadlines().nextMillis() != Deadlines.NEVER;
+                        })
+                        .toList());
+        auditor.current().stream()
+                .filter(saved -> !pointers.get(
+                                Pointer.FAMILY, saved.ledger().name.toString())
+                        .deadlines()
+                        .equals(Deadlines.NONE))
+                .forEach(auditor::checkNothingExpires);
         long recordsMillis = STRAGGLERS_MILLIS + settings.uploadIdleMillis();
         long dueMillis = cluster.world.nowMillis() + recordsMillis;
         becomesEmpty(recordsMillis + LONGEST_EXPORT_MILLIS, "records", () -> {

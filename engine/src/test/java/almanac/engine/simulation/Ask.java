@@ -40,6 +40,7 @@ final class Ask {
     final Binding binding;
     final Intent intent;
     final Caller caller;
+    final long madeMillis;
     final List<Opening> openings = new ArrayList<>();
 
     /** More than one only if it was sent again after its key had expired. */
@@ -48,11 +49,12 @@ final class Ask {
     /** How many builders' processes have taken its upload on. */
     int attempts;
 
-    Ask(Ledger ledger, Binding binding, Intent intent, String token) {
+    Ask(Ledger ledger, Binding binding, Intent intent, String token, long madeMillis) {
+        this.madeMillis = madeMillis;
         this.ledger = ledger;
         this.binding = binding;
         this.intent = intent;
-        this.caller = new Caller(token, binding.key);
+        this.caller = new Caller(token, binding.key).actingFor(token.hashCode() % 4 == 0 ? "for " + token : "");
         binding.asks.add(this);
     }
 

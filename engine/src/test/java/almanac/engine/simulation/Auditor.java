@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
@@ -26,9 +27,12 @@ import almanac.format.cells.Cells;
 import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Fragment;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.rows.RowFile;
 import almanac.format.rule.Notes;
@@ -111,7 +115,7 @@ final class Auditor {
     }
 
     Ask ask(Ledger ledger, Ask.Binding binding, Intent intent) {
-        Ask ask = new Ask(ledger, binding, intent, "ask-" + asks.size());
+        Ask ask = new Ask(ledger, binding, intent, "ask-" + asks.size(), cluster.world.nowMillis());
         asks.put(ask.caller.token(), ask);
         return ask;
     }
@@ -244,6 +248,9 @@ final class Auditor {
                 open(openedByItsCommit(table));
             }
             commit.tokens().forEach(token -> commit(asks.get(token), table));
+            if (commit.kind() == Commit.Kind.EXPIRY) {
+                expire(ledger, table);
+            }
             differences += commit.fileChanges() != null
                             && !table.base().file().rowSet().isEmpty()
                             && !table.base().file().differences().isEmpty()
@@ -394,10 +401,58 @@ final class Auditor {
         }
         ask.commits.add(snapshot.version());
         List<Edit> edits = steps.stream().map(Batch.Step::edit).toList();
+        ledger.lastEdits.add(snapshot.version(), ask, edits);
         Map<String, String> renames = replaced == null ? Map.of() : ask.renames();
         long since =
                 Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
         ledger.add(new Ledger.Step(next, commit.kind(), edits, replaced, renames, cluster.world.nowMillis(), since));
+    }
+
+    /** Once its pointer says that no deadline is left. */
+    void checkNothingExpires(Saved saved) {
+        List<Fragment> fragments = Run.layers(saved.table().snapshot().edits()).stream()
+                .flatMap(layer -> layer.files().files().stream()
+                        .map(file -> new Fragment(
+                                layer.kind(),
+                                KeyedFile.of(cluster.objects.read(file)).records(0, -1))))
+                .toList();
+        boolean hasNone = cluster.pointers
+                        .get(Pointer.FAMILY, saved.ledger().name.toString())
+                        .deadlines()
+                        .nextMillis()
+                == Deadlines.NEVER;
+        for (MergeCursor at = new MergeCursor(fragments, saved.table().hash(), Slice.ALL); hasNone && at.next(); ) {
+            assertThat(at.value().dueMillis())
+                    .as("the deadline of %s", at.key().text())
+                    .isEqualTo(Deadlines.NEVER);
+        }
+    }
+
+    /** Which of the keys that are due go first is the engine's choice. */
+    private void expire(Ledger ledger, Table saved) {
+        Commit commit = saved.snapshot().commit();
+        List<Batch.Step> clears = new ArrayList<>();
+        MergeCursor at = new MergeCursor(
+                List.of(new Fragment(
+                        Layer.Kind.INSERTS,
+                        KeyedFile.of(cluster.objects.read(
+                                        commit.change().inserts().files().getFirst()))
+                                .records(0, -1))),
+                saved.hash(),
+                Slice.ALL);
+        while (at.next()) {
+            ledger.lastEdits.checkDue(ledger.now(), at.key().text(), cluster.world.nowMillis());
+            clears.add(new Batch.Step(Edit.of(Edit.Op.CLEAR, at.key().text(), Map.of()), null));
+        }
+        met.merge("expiries", clears.size(), Integer::sum);
+        ledger.add(new Ledger.Step(
+                ledger.now().edit(saved.version(), clears),
+                commit.kind(),
+                new Batch(clears).edits(),
+                null,
+                Map.of(),
+                cluster.world.nowMillis(),
+                ledger.stepOf(ledger.now().version()).sinceMillis()));
     }
 
     /** An edit's commit doesn't name its upload, so any of the request's will do. */

@@ -49,8 +49,13 @@ final class Editor {
         int copies = dice.oneOf(1, 2, 3, 3, 5);
         boolean overwrite = dice.chance(0.2);
         // No story lasts an hour, so that no agreement's age is in doubt.
-        EditPolicy policy =
-                new EditPolicy(work.anyOnClash(), dice.oneOf(null, 0.0, 0.0, 1.5), dice.oneOf(null, null, false, true));
+        EditPolicy policy = new EditPolicy(
+                work.anyOnClash(),
+                dice.oneOf(null, 0.0, 0.0, 1.5),
+                dice.oneOf(null, null, false, true),
+                null,
+                null,
+                dice.oneOf(null, EditPolicy.NEVER, 1L));
         Caller caller = new Caller("admin", work.uniqueKey());
         work.client.once(
                 "configure",
@@ -100,7 +105,10 @@ final class Editor {
             }
         }
         if (!isFirst || dice.chance(0.8)) {
-            return new Batch.Step(Edit.of(op, key, cells), null);
+            boolean expires = (op == Edit.Op.PUT || op == Edit.Op.DELETE) && dice.chance(0.2);
+            return new Batch.Step(
+                    Edit.of(op, key, cells).expiringIn(expires ? dice.oneOf(EditPolicy.NEVER, 1L, 1L, 2L) : null),
+                    null);
         }
         Readers.Seen seen = work.readers.lastSeen(ledger);
         if (seen == null || dice.chance(0.4)) {

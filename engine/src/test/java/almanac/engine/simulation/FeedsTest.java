@@ -11,6 +11,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Table;
 import java.util.List;
@@ -55,6 +56,34 @@ class FeedsTest {
             assertRefused(ErrorCode.TOO_FEW_ROWS, cut::finish);
             assertThat(whole.finish().previousRows()).isEqualTo(200);
             assertThat(scene.rows()).hasSize(600);
+        });
+    }
+
+    @Test
+    void mergeCountsALateEditOfAKeyThatWasClearedBeforeAReplace() {
+        Scene.aged(scene -> {
+            scene.replace("", file(30, "1"));
+            IntStream.range(0, 20).forEach(row -> scene.patch("k" + row, "a=" + WIDE));
+            Scene.OpenUpload merge = scene.open(MERGE, "id,a", "k0,merged");
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k0"));
+            scene.replace("", file(30, "2"));
+            Network.Hold commit =
+                    scene.network.holdRequests(message -> message.what().startsWith("Write")
+                            && scene.cluster.pointers.names(Upload.FAMILY).stream()
+                                    .anyMatch(id -> scene.cluster
+                                                    .pointers
+                                                    .get(Upload.FAMILY, id)
+                                                    .progress()
+                                                    .state()
+                                            != Upload.State.OPEN));
+            CompletableFuture<UploadResult> result = scene.outside.spawn(merge::finish);
+            scene.cluster.within(5000, "the builder's rounds are done", () -> commit.count() > 0);
+            commit.stop();
+
+            scene.put("k0", "a=late");
+            commit.release();
+
+            assertThat(scene.outside.await(result).edits().rebased()).isEqualTo(1);
         });
     }
 

@@ -51,7 +51,10 @@ final class HeldEdits {
         List<String> differences = new ArrayList<>();
         for (Reads.HeldEdit edit : listed) {
             Edited expected = missing.remove(edit.key());
-            if (expected == null || !matches(table, edit, expected) || !hasFileRow(ledger, firstStep, table, edit)) {
+            if (expected == null
+                    || !matches(table, edit, expected)
+                    || !hasFileRow(ledger, firstStep, table, edit)
+                    || !ledger.lastEdits.allows(table, edit, ledger.lastPurged().version() >= edit.version())) {
                 differences.add(edit + " at version " + table.version() + story(ledger, table, edit.key()));
             }
         }

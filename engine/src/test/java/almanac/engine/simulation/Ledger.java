@@ -62,6 +62,8 @@ final class Ledger {
             new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, Map.of(), 0, 0)));
     private final List<Integer> lastStepOfVersion = new ArrayList<>(List.of(0));
 
+    final LastEdits lastEdits = new LastEdits();
+
     /** The versions that ended a tenure. */
     private final List<Long> replacements = new ArrayList<>();
 

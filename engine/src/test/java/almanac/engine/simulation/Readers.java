@@ -260,11 +260,13 @@ final class Readers {
     private CompletableFuture<?> changes(Ledger ledger) {
         long latest = ledger.now().version();
         long after = work.recentVersion(latest);
+        String only = dice.chance(0.4) ? work.anyKey() : null;
         int limit = (int) dice.spread(40);
         return work.client.once(
                 "changes",
                 cluster.machines,
-                engine -> charged(engine, charge -> engine.reads().changes(ledger.name, after, limit, 300, charge)),
+                engine ->
+                        charged(engine, charge -> engine.reads().changes(ledger.name, after, only, limit, 300, charge)),
                 checking(ledger, () -> ledger.changesMayHaveExpired(after), page -> {
                     assertThat(page.through()).isGreaterThanOrEqualTo(Math.min(latest, after + 1));
                     List<String> expected = new ArrayList<>();
@@ -272,7 +274,9 @@ final class Readers {
                         Model table = ledger.at(version);
                         Set<String> keys =
                                 ledger.editsOf(version).stream().map(Edit::key).collect(Collectors.toSet());
-                        keys.forEach(key -> expected.add(table.version() + " " + key + " " + withKey(table, key)));
+                        keys.stream()
+                                .filter(key -> only == null || key.equals(only))
+                                .forEach(key -> expected.add(table.version() + " " + key + " " + withKey(table, key)));
                         if (keys.isEmpty()) {
                             expected.add(version + " null null");
                         }

@@ -35,6 +35,7 @@ final class Replaced {
 
     private final Incoming terms;
     private final Sizes sizes;
+    private final Map<String, String> renames;
 
     /** What the reply says of the file, and how many merges were put into it. */
     record Sizes(long rows, long previousRows, long merges) {}
@@ -43,6 +44,7 @@ final class Replaced {
     Replaced(Ask ask, Model before, Model incoming, Sizes sizes, long base, Incoming.Way way) {
         this.isMerge = ask.isMerge();
         this.sizes = sizes;
+        this.renames = ask.renames();
         this.before = before;
         this.incoming = incoming;
         this.named = ask.named();
@@ -98,9 +100,9 @@ final class Replaced {
                 .as("created, rows, previous rows, merges and base")
                 .isEqualTo(List.of(!before.exists(), sizes.rows(), sizes.previousRows(), sizes.merges(), terms.base()));
         if (result.changes() != null) {
-            assertThat(result.changes())
-                    .as("against the previous file")
-                    .isEqualTo(changes(before.file(), incoming.file()));
+            Map<String, Map<String, String>> previous = new TreeMap<>(before.file());
+            previous.replaceAll((_, row) -> Edited.not(row).renamed(renames).row());
+            assertThat(result.changes()).as("against the previous file").isEqualTo(changes(previous, incoming.file()));
         }
         Map<Count, Long> counts = counts(result.edits());
         long forgotten = meeting.counted(Count.REBASED).stream()

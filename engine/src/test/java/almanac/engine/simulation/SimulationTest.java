@@ -59,7 +59,9 @@ class SimulationTest {
         Map<String, Integer> tally = new TreeMap<>();
         Seeds.fixed(0, 3).andFresh(2).play(seed -> Simulation.runWithFeeds(seed, tally));
         if (!Seeds.areChosen()) {
-            assertThat(tally).as("what the clients met").containsKeys("merge over uploads", "replace over uploads");
+            assertThat(tally)
+                    .as("what the clients met")
+                    .containsKeys("merge over uploads", "replace over uploads", "expiries");
             assertThat(tally.get("repeats")).isPositive();
         }
     }

@@ -76,7 +76,8 @@ enum StoryKeys {
     Edit respelled(Edit edit) {
         return edit.op() == Edit.Op.PUT
                 ? edit
-                : new Edit(edit.op(), respelled(edit.key()), edit.row(), edit.ifMatch(), edit.ifAbsent());
+                : new Edit(edit.op(), respelled(edit.key()), edit.row(), edit.ifMatch(), edit.ifAbsent())
+                        .expiringIn(edit.expiresIn());
     }
 
     /** What a lookup sends for a key. For a range, that is an address in it. */

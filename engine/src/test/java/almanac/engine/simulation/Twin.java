@@ -4,6 +4,7 @@ import static almanac.engine.simulation.Scene.HOUR_MILLIS;
 
 import almanac.engine.Engine;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -60,10 +61,11 @@ final class Twin {
 
     /** Returns null if it is refused. {@code shown} leaves out what twins needn't share, such as ids. */
     <T> @Nullable T write(String what, BiFunction<Engine, Caller, T> request, Function<T, Object> shown) {
-        Caller caller = new Caller("admin", "write-" + writes++);
+        Caller caller = new Caller("admin", "write-" + writes++).actingFor("person " + writes);
         Function<String, T> send = name -> {
             Client.Reply<T> reply = ask(name, cluster.with(Role.BUILD), engine -> request.apply(engine, caller));
             transcript.wrote(name, outcome(reply, shown));
+            awaitExpiries();
             return reply.value();
         };
         retries.add(() -> {
@@ -85,6 +87,15 @@ final class Twin {
         retries.clear();
         passHours(1);
         passHours(STEP_HOURS - 1);
+        awaitExpiries();
+    }
+
+    /** An undo or a restore may bring back edits that are overdue. */
+    private void awaitExpiries() {
+        cluster.within(PATIENCE_MILLIS, "no edit is overdue", () -> {
+            Pointer pointer = cluster.pointers.get(Pointer.FAMILY, Scene.TABLE.toString());
+            return pointer == null || !pointer.exists() || pointer.deadlines().nextMillis() > sharedMillis();
+        });
     }
 
     /** A try that the client gave up, or whose builder died, is an open upload for a while, and would refuse a purge. */

@@ -14,6 +14,7 @@ import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.cells.Keys;
+import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
@@ -166,7 +167,24 @@ final class TwinReads {
 
     private void heldEdits(boolean onlyClashes) {
         int limit = anyLimit();
-        list(onlyClashes ? "clashes" : "held edits", engine -> HeldEdits.read(engine, TABLE, onlyClashes, limit));
+        list(
+                onlyClashes ? "clashes" : "held edits",
+                engine -> HeldEdits.read(engine, TABLE, onlyClashes, limit).stream()
+                        .map(edit -> Arrays.asList(
+                                edit.key(),
+                                edit.row(),
+                                edit.fileRow(),
+                                edit.columns(),
+                                edit.put(),
+                                edit.clash(),
+                                edit.version(),
+                                actorOf(edit.tags().author()),
+                                edit.tags().expiry() != null))
+                        .toList());
+    }
+
+    private static @Nullable String actorOf(EntryTags.@Nullable Author author) {
+        return author == null ? null : author.actor();
     }
 
     private void marks() {
@@ -189,17 +207,18 @@ final class TwinReads {
 
     private void changes() {
         long after = anyVersion();
+        String key = dice.chance(0.5) ? keys.get(dice.below(5)) : null;
         int limit = anyLimit();
         list(
                 "changes after " + after,
                 engine -> Readers.charged(engine, charge -> {
                     List<Reads.Change> all = new ArrayList<>();
-                    Reads.Changes page = engine.reads().changes(TABLE, after, limit, 0, charge);
+                    Reads.Changes page = engine.reads().changes(TABLE, after, key, limit, 0, charge);
                     all.addAll(page.changes());
                     while (page.rest() != null || page.more()) {
                         page = page.rest() != null
                                 ? page.rest().get()
-                                : engine.reads().changes(TABLE, page.through(), limit, 0, charge);
+                                : engine.reads().changes(TABLE, page.through(), key, limit, 0, charge);
                         all.addAll(page.changes());
                     }
                     return all.stream()
@@ -209,7 +228,8 @@ final class TwinReads {
                                     change.key(),
                                     change.row(),
                                     change.partial(),
-                                    change.followsClear()))
+                                    change.followsClear(),
+                                    actorOf(change.author())))
                             .toList();
                 }));
     }

@@ -218,8 +218,9 @@ final class TwinStory {
                 dice.chance(0.2) ? dice.oneOf(Terms.OnClash.EDIT, Terms.OnClash.FILE) : null,
                 Twin.STEP_HOURS * dice.oneOf(0.0, 0.0, 0.5, 1.5),
                 null,
-                dice.oneOf(100.0, 100.0, 40.0, 5.0),
-                anyRules());
+                dice.oneOf(100.0, 100.0, 100.0, 40.0, 5.0),
+                anyRules(),
+                dice.oneOf(EditPolicy.NEVER, anyExpiry()));
         twin.write(
                 "configure " + policy,
                 (engine, caller) -> engine.tables().configure(TABLE, caller, null, null, policy),
@@ -281,12 +282,25 @@ final class TwinStory {
                     .forEach(column -> cells.put(column, TwinFile.anyValue(dice)));
         }
         Long unchangedSince = dice.chance(conditions) ? reads.anyVersion() : null;
-        return new Edit(op, key, cells, null, op == Edit.Op.PUT && dice.chance(conditions), unchangedSince);
+        return new Edit(
+                op,
+                key,
+                cells,
+                null,
+                op == Edit.Op.PUT && dice.chance(conditions),
+                unchangedSince,
+                (op == Edit.Op.PUT || op == Edit.Op.DELETE) && dice.chance(0.2) ? anyExpiry() : null);
+    }
+
+    /** It ends between two steps of the time. */
+    private Long anyExpiry() {
+        return Twin.STEP_HOURS * 3600L * dice.oneOf(1, 1, 3) / 2;
     }
 
     private void save(List<Edit> edits) {
         String what = edits.stream()
                 .map(edit -> edit.op() + " " + edit.key() + edit.row() + (edit.ifAbsent() ? " if absent" : "")
+                        + (edit.expiresIn() == null ? "" : " for " + edit.expiresIn() + " s")
                         + (edit.unchangedSince() == null ? "" : " if unchanged since " + edit.unchangedSince()))
                 .collect(Collectors.joining(", ", "edit ", ""));
         twin.write(what, (engine, caller) -> Scene.edit(engine, TABLE, caller, edits), Tables.Edited::version);
@@ -358,6 +372,9 @@ final class TwinStory {
             if (dice.chance(0.4)) {
                 edit();
             }
+        }
+        if (dice.chance(0.25)) {
+            upload("merge", changed(table).only(key -> keys.indexOf(key) < 3), "&mode=merge&duplicates=last");
         }
         if (dice.chance(0.5) && open.size() < 3) {
             open.add(() -> commitParts(upload, parts));

@@ -15,8 +15,17 @@ public final class Tagged {
     private final SortedMap<Integer, byte[]> fields = new TreeMap<>();
 
     /** Leaves the field out if it has the value that {@link #get} assumes then. */
-    public <T extends @Nullable Object> Tagged with(int tag, T value, T assumed, BiConsumer<T, Encoder> encode) {
-        if (!Objects.equals(value, assumed)) {
+    public <T> Tagged with(int tag, T value, T assumed, BiConsumer<T, Encoder> encode) {
+        return with(tag, value.equals(assumed) ? null : value, encode);
+    }
+
+    public <T> T get(int tag, T assumed, Function<Decoder, T> decode) {
+        return Objects.requireNonNullElse(get(tag, decode), assumed);
+    }
+
+    /** Leaves the field out if it is null. */
+    public <T> Tagged with(int tag, @Nullable T value, BiConsumer<T, Encoder> encode) {
+        if (value != null) {
             Encoder out = new Encoder(32);
             encode.accept(value, out);
             fields.put(tag, out.toBytes());
@@ -24,9 +33,9 @@ public final class Tagged {
         return this;
     }
 
-    public <T extends @Nullable Object> T get(int tag, T assumed, Function<Decoder, T> decode) {
+    public <T> @Nullable T get(int tag, Function<Decoder, T> decode) {
         byte[] field = fields.get(tag);
-        return field == null ? assumed : decode.apply(new Decoder(field));
+        return field == null ? null : decode.apply(new Decoder(field));
     }
 
     public void encode(Encoder out) {

@@ -16,8 +16,19 @@ import org.jspecify.annotations.Nullable;
  *     its unbroken series precedes, and that no put or clear follows
  * @param cellVersions for each cell, the edit that holds it, or 0
  * @param cells null where the file's cell shows. A row that the file lacks keeps copies here of those that aren't held
+ * @param tags its {@link EntryTags}, as they are stored. An edit makes an entry that has none
  */
-public record Entry(long version, Presence presence, long rowVersion, long[] cellVersions, byte[] @Nullable [] cells) {
+public record Entry(
+        long version, Presence presence, long rowVersion, long[] cellVersions, byte[] @Nullable [] cells, byte[] tags) {
+    static final byte[] NO_TAGS = new byte[0];
+
+    public Entry(long version, Presence presence, long rowVersion, long[] cellVersions, byte[] @Nullable [] cells) {
+        this(version, presence, rowVersion, cellVersions, cells, NO_TAGS);
+    }
+
+    public Entry tagged(byte[] next) {
+        return new Entry(version, presence, rowVersion, cellVersions, cells, next);
+    }
 
     public enum Presence {
         /** The row is there if the file has it, or if any of its cells is held. */
@@ -107,7 +118,7 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
         for (int cell = 0; cell < filled.length; cell++) {
             filled[cell] = filled[cell] != null ? filled[cell] : row.cells()[cell];
         }
-        return new Entry(version, presence, rowVersion, cellVersions, filled);
+        return new Entry(version, presence, rowVersion, cellVersions, filled, tags);
     }
 
     /** In other columns, each of which has its position in these among the sources. */
@@ -119,7 +130,8 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
                 presence,
                 rowVersion,
                 versions,
-                new Row(cells).moved(sources).cells());
+                new Row(cells).moved(sources).cells(),
+                tags);
     }
 
     /** The value of a cell that is held. */

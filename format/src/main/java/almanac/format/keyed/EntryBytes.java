@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The stored form of an {@link Entry}, and what a reader does on it without decoding.
  *
  * <pre>
- * 0, version, shape (the presence, plus WHOLE and PLAIN)
+ * 0, version, shape (the presence, plus WHOLE, PLAIN and TAGGED)
+ * if TAGGED, the length of its {@link EntryTags}, and these
  * unless PLAIN, the length of the stamps; the age of the row's version; for each cell with a value, its position and
  *     its age plus one, or 0 if it isn't held
  * the cells that have values
@@ -25,6 +26,8 @@ public final class EntryBytes {
 
     /** One put or delete wrote all of it. */
     private static final int PLAIN = 8;
+
+    private static final int TAGGED = 16;
 
     private static final Entry.Presence[] PRESENCES = Entry.Presence.values();
 
@@ -44,15 +47,16 @@ public final class EntryBytes {
 
     /** Whether an entry of an insert file leaves every place to the file. */
     static boolean holdsNothing(byte[] stored) {
-        return stored[0] == 0 && stored[shapeAt(stored, 0)] == 0 && cellsAt(stored, 0) == stored.length;
+        return stored[0] == 0 && (stored[shapeAt(stored, 0)] & ~TAGGED) == 0 && cellsAt(stored, 0) == stored.length;
     }
 
     /** Where its cells start. */
     public static int cellsAt(byte[] stored, int offset) {
         int stamps = offset;
         if (stored[offset] == 0) {
-            stamps = shapeAt(stored, offset) + 1;
-            if ((stored[stamps - 1] & PLAIN) != 0) {
+            int shape = shapeAt(stored, offset);
+            stamps = afterTags(stored, shape);
+            if ((stored[shape] & PLAIN) != 0) {
                 return stamps;
             }
         }
@@ -67,7 +71,7 @@ public final class EntryBytes {
     public static int overlay(
             byte[] entry, int offset, byte[] row, int rowStart, int rowEnd, byte[] target, int position) {
         int stampsEnd = cellsAt(entry, offset);
-        Decoder stamps = new Decoder(entry, shapeAt(entry, offset) + 1);
+        Decoder stamps = new Decoder(entry, afterTags(entry, shapeAt(entry, offset)));
         stamps.number();
         stamps.number();
         int own = stampsEnd;
@@ -97,8 +101,14 @@ public final class EntryBytes {
         for (int cell = 0; cell < cells.length && entry.presence() == Entry.Presence.PRESENT; cell++) {
             plain &= entry.cellVersions()[cell] == version;
         }
-        Encoder out = new Encoder(64).number(0).number(version);
-        out.number(entry.presence().ordinal() | (whole ? WHOLE : 0) | (plain ? PLAIN : 0));
+        Encoder out = new Encoder(64 + entry.tags().length).number(0).number(version);
+        out.number(entry.presence().ordinal()
+                | (whole ? WHOLE : 0)
+                | (plain ? PLAIN : 0)
+                | (entry.tags().length > 0 ? TAGGED : 0));
+        if (entry.tags().length > 0) {
+            out.bytes(entry.tags());
+        }
         if (!plain) {
             Encoder stamps = new Encoder(32).number(version - entry.rowVersion());
             for (int cell = 0; cell < cells.length; cell++) {
@@ -147,6 +157,7 @@ public final class EntryBytes {
         long version = in.number();
         int shape = in.count();
         places.bytes = stored;
+        places.tags = (shape & TAGGED) != 0 ? in.span() : Span.ABSENT;
         places.version = version;
         places.rowVersion = version;
         places.presence = PRESENCES[shape & PRESENCE_BITS];
@@ -197,6 +208,19 @@ public final class EntryBytes {
         return put
                 ? new Entry(version, Entry.Presence.PRESENT, Math.max(1, putVersion), versions, cells)
                 : new Entry(version, Entry.Presence.FREE, 0, versions, cells);
+    }
+
+    /** The span of its tags, or {@code ABSENT}. */
+    static long tagsAt(byte[] stored, int offset) {
+        if (stored[offset] != 0) {
+            return Span.ABSENT;
+        }
+        int shape = shapeAt(stored, offset);
+        return (stored[shape] & TAGGED) == 0 ? Span.ABSENT : KeyedFile.varint(stored, shape + 1);
+    }
+
+    private static int afterTags(byte[] stored, int shape) {
+        return shape + 1 + ((stored[shape] & TAGGED) == 0 ? 0 : cellBytes(stored, shape + 1));
     }
 
     private static int shapeAt(byte[] stored, int offset) {

@@ -21,6 +21,8 @@ public final class Places {
 
     int held;
 
+    long tags = Span.ABSENT;
+
     public Places(int cellCount) {
         versions = new long[cellCount];
         spans = new long[cellCount];
@@ -37,12 +39,19 @@ public final class Places {
     public Entry toEntry() {
         byte[][] cells = new byte[spans.length][];
         for (int cell = 0; cell < cells.length; cell++) {
-            if (spans[cell] != Span.ABSENT) {
-                int start = Span.start(spans[cell]);
-                cells[cell] = Arrays.copyOfRange(bytes, start, start + Span.length(spans[cell]));
-            }
+            cells[cell] = spans[cell] == Span.ABSENT ? null : copyOf(spans[cell]);
         }
-        return new Entry(version, presence, rowVersion, versions.clone(), cells);
+        return new Entry(
+                version,
+                presence,
+                rowVersion,
+                versions.clone(),
+                cells,
+                tags == Span.ABSENT ? Entry.NO_TAGS : copyOf(tags));
+    }
+
+    private byte[] copyOf(long span) {
+        return Arrays.copyOfRange(bytes, Span.start(span), Span.start(span) + Span.length(span));
     }
 
     /** Notes where each cell of a stored row is. */

@@ -31,6 +31,12 @@ public record Value(Layer.Kind kind, byte[] bytes) {
         return EntryBytes.decode(this, cellCount, file);
     }
 
+    /** The steady time at which an entry expires, or {@code Long.MAX_VALUE}. An edit that has ended keeps its deadline only for an undo. */
+    public long dueMillis() {
+        EntryTags.Expiry expiry = EntryTags.expiryAt(bytes, 0);
+        return expiry == null || holdsNothing() ? Long.MAX_VALUE : expiry.dueMillis();
+    }
+
     /** Whether it is an entry whose edits have all ended. */
     public boolean holdsNothing() {
         return kind == Layer.Kind.INSERTS && EntryBytes.holdsNothing(bytes);

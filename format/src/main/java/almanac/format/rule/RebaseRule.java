@@ -6,6 +6,7 @@ import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Entry.Presence;
 import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.Places;
 import almanac.format.keyed.ValueAt;
 import almanac.format.rule.Notes.Note;
@@ -125,6 +126,9 @@ public final class RebaseRule {
             ValueAt next = ValueAt.of(result().entry().encode());
             changed = next.hasBytesOf(stored) ? null : next;
         }
+        if (now.presence == Presence.ABSENT && freshHasKey()) {
+            cancelExpiryOfUnfiledKey();
+        }
     }
 
     /** The key's entry from now on, in the upload's columns. */
@@ -234,6 +238,17 @@ public final class RebaseRule {
         return IntStream.range(0, votes.length)
                 .mapToObj(cell -> votes[cell] > 0 ? terms.base() : presumedAfter.clashesThrough(cell))
                 .toList();
+    }
+
+    /** A deletion that was to expire only because no file had its key must now keep that row away. */
+    private void cancelExpiryOfUnfiledKey() {
+        EntryTags.Expiry expiry = EntryTags.expiryAt(entry().bytes, entry().from);
+        if (expiry != null && expiry.unlessFiled()) {
+            Entry left = entry().toValue().entry(sources.length, null);
+            changed = ValueAt.of(
+                    left.tagged(EntryTags.decode(left.tags()).withoutExpiry().encode())
+                            .encode());
+        }
     }
 
     private void meetEachPlace() {

@@ -101,7 +101,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
         boolean isPut = settled.presence() == Presence.PRESENT && settled.rowVersion() > now.rowVersion();
         long rowVersion = isPut ? settled.rowVersion() : now.rowVersion();
         if (now.presence() == Presence.ABSENT) {
-            return Entry.delete(now.version(), rowVersion, now.cells().length);
+            return Entry.delete(now.version(), rowVersion, now.cells().length).tagged(now.tags());
         }
         long[] versions = now.cellVersions().clone();
         byte[][] cells = now.cells().clone();
@@ -111,7 +111,8 @@ public record Trace(long mergedAt, List<Ended> ended) {
                 cells[cell] = settled.cell(cell);
             }
         }
-        return new Entry(now.version(), isPut ? Presence.PRESENT : now.presence(), rowVersion, versions, cells);
+        return new Entry(
+                now.version(), isPut ? Presence.PRESENT : now.presence(), rowVersion, versions, cells, now.tags());
     }
 
     /**
@@ -143,8 +144,14 @@ public record Trace(long mergedAt, List<Ended> ended) {
             }
         }
         return holdsRow
-                ? new Entry(restored.version(), restored.presence(), restored.rowVersion(), versions, cells)
-                : new Entry(restored.version(), Presence.FREE, 0, versions, cells);
+                ? new Entry(
+                        restored.version(),
+                        restored.presence(),
+                        restored.rowVersion(),
+                        versions,
+                        cells,
+                        restored.tags())
+                : new Entry(restored.version(), Presence.FREE, 0, versions, cells, restored.tags());
     }
 
     public Value encode() {

@@ -68,6 +68,7 @@ final class Verdicts {
         if (lacksRow && entry.presence() != Presence.ABSENT && entry.holdsAnything() && before != null) {
             entry = entry.filledFrom(before);
         }
+        entry = entry.tagged(restored == null || entry.version() == now.version() ? now.tags() : restored.tags());
         Row after = entry.over(fresh);
         return new Result(entry, before, after, isOverwritten(now, after), changesBy(Verdict.SETTLES, now, after));
     }

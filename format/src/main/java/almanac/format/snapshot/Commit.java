@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the rows of an upload's file
  * @param fileChanges null unless that file was stored as a difference
  * @param change the entries that edits wrote. Its files are kept only as long as the history reaches this commit
+ * @param actor the person that its token acted for, or empty. Edits have theirs in their entries
  */
 public record Commit(
         Kind kind,
@@ -28,11 +29,14 @@ public record Commit(
         long upload,
         long rows,
         @Nullable FileChanges fileChanges,
-        Run change) {
+        Run change,
+        String actor) {
     public static final Run NO_CHANGE = new Run(FileSet.EMPTY, FileSet.EMPTY, 0);
 
+    private static final int ACTOR_TAG = 1;
+
     /** Of its {@link Tagged} fields. */
-    private static final int LAST_TAG = 0;
+    private static final int LAST_TAG = ACTOR_TAG;
 
     public enum Kind {
         CREATE,
@@ -40,7 +44,26 @@ public record Commit(
         REPLACE,
         RESTORE,
         DROP,
-        RECOVER
+        RECOVER,
+        /** Clears keys whose edits have expired. */
+        EXPIRY;
+
+        /** Whether its change is a run of entries, and its base stays. */
+        public boolean isOfEdits() {
+            return this == EDIT || this == EXPIRY;
+        }
+    }
+
+    public Commit(
+            Kind kind,
+            long revision,
+            long wallMillis,
+            List<String> tokens,
+            long upload,
+            long rows,
+            @Nullable FileChanges fileChanges,
+            Run change) {
+        this(kind, revision, wallMillis, tokens, upload, rows, fileChanges, change, "");
     }
 
     public Commit(Kind kind, long revision, long wallMillis, List<String> tokens, long upload, long rows, Run change) {
@@ -48,11 +71,11 @@ public record Commit(
     }
 
     Commit map(UnaryOperator<FileRef> move) {
-        return new Commit(kind, revision, wallMillis, tokens, upload, rows, fileChanges, change.map(move));
+        return new Commit(kind, revision, wallMillis, tokens, upload, rows, fileChanges, change.map(move), actor);
     }
 
     void encode(Encoder out) {
-        new Tagged().encode(out);
+        new Tagged().with(ACTOR_TAG, actor, "", (text, to) -> to.text(text)).encode(out);
         out.number(kind.ordinal()).number(revision).number(wallMillis);
         out.list(tokens, (token, to) -> to.text(token)).number(upload).number(rows);
         out.flag(fileChanges != null);
@@ -63,9 +86,7 @@ public record Commit(
     }
 
     static Commit decode(Decoder in, int snapshotFormat) {
-        if (snapshotFormat > 3) {
-            Tagged.decode(in, LAST_TAG, "a commit");
-        }
+        Tagged tagged = snapshotFormat > 3 ? Tagged.decode(in, LAST_TAG, "a commit") : new Tagged();
         return new Commit(
                 Kind.values()[in.count()],
                 in.number(),
@@ -74,6 +95,7 @@ public record Commit(
                 in.number(),
                 in.number(),
                 snapshotFormat > 1 && in.flag() ? new FileChanges(in.number(), in.number(), in.number()) : null,
-                Run.decode(in));
+                Run.decode(in),
+                tagged.get(ACTOR_TAG, "", Decoder::text));
     }
 }

@@ -2,6 +2,7 @@ package almanac.server.backup;
 
 import static java.util.stream.Gatherers.mapConcurrent;
 
+import almanac.engine.catalog.Deadlines;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Sharding;
@@ -277,7 +278,8 @@ public final class Recovery {
         FileRef baseFile = segments.place(base.encode());
         placed = placed.move(baseFile, same -> same, segments::place);
         int freshBytes = segments.position() - freshStart;
-        return Pointer.to(new Table(placed, base), segments.place(placed.encode()), freshBytes);
+        return Pointer.to(new Table(placed, base), segments.place(placed.encode()), freshBytes)
+                .with(placed.edits().isEmpty() ? Deadlines.NONE : Deadlines.UNKNOWN);
     }
 
     /** Deals the copies out to the new cluster's serving nodes in turn. The balancer levels them later. */

@@ -2,7 +2,9 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.Tables;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.protocol.Edit;
 import almanac.readers.options.Fields;
 import almanac.server.config.Roster;
@@ -15,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Edits of one row, and batches of them. */
 final class EditRoutes {
@@ -22,8 +25,9 @@ final class EditRoutes {
     /** Takes the key as an option. Proxies decode and normalise paths, which makes {@code ../x} another resource. */
     static final String ROW_BY_OPTION = Route.TABLE + "/row";
 
+    private static final String EXPIRES_IN = "expires_in";
     private static final int ROW_SEGMENTS = Routes.split(ROW).size();
-    private static final List<String> EDIT_FIELDS = List.of("op", "key", "row", "unchanged_since");
+    private static final List<String> EDIT_FIELDS = List.of("op", "key", "row", "unchanged_since", EXPIRES_IN);
 
     private final Roster roster;
     private final Engine engine;
@@ -35,9 +39,10 @@ final class EditRoutes {
 
     List<Route> routes() {
         return inBothForms(
-                Route.of(HttpMethod.PUT, ROW, Route.Guard.EDIT, exchange -> write(exchange, Edit.Op.PUT)),
+                Route.of(HttpMethod.PUT, ROW, Route.Guard.EDIT, exchange -> write(exchange, Edit.Op.PUT))
+                        .taking(EXPIRES_IN),
                 Route.of(HttpMethod.PATCH, ROW, Route.Guard.EDIT, exchange -> write(exchange, Edit.Op.PATCH)),
-                Route.of(HttpMethod.DELETE, ROW, Route.Guard.EDIT, this::delete),
+                Route.of(HttpMethod.DELETE, ROW, Route.Guard.EDIT, this::delete).taking(EXPIRES_IN),
                 Route.of(HttpMethod.POST, Route.TABLE + "/edits", Route.Guard.EDIT, this::batch));
     }
 
@@ -47,6 +52,15 @@ final class EditRoutes {
                 .filter(route -> route.path().equals(ROW))
                 .map(route -> route.at(ROW_BY_OPTION).taking("key"));
         return Stream.concat(Stream.of(routes), twins).toList();
+    }
+
+    /** Null if it is not given. */
+    static @Nullable Long secondsOrNever(Fields given, String name) {
+        String text = given.text(name);
+        return text == null
+                ? null
+                : Long.valueOf(
+                        text.equals("never") ? EditPolicy.NEVER : given.requiredNumber(name, 1, Limits.EXPIRY_SECONDS));
     }
 
     static String keyOf(Exchange exchange) {
@@ -90,7 +104,8 @@ final class EditRoutes {
         if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
             throw ErrorCode.INVALID_REQUEST.because("An edit takes only 'If-None-Match: *'. Or use If-Match.");
         }
-        return new Edit(op, keyOf(exchange), row, Conditions.ifMatch(headers), ifNoneMatch != null);
+        return new Edit(op, keyOf(exchange), row, Conditions.ifMatch(headers), ifNoneMatch != null)
+                .expiringIn(secondsOrNever(exchange.options(), EXPIRES_IN));
     }
 
     private static Edit ofItem(Fields item) {
@@ -102,6 +117,13 @@ final class EditRoutes {
             throw ErrorCode.INVALID_REQUEST.because("A " + item.text("op") + " has no row. Leave it out.");
         }
         Map<String, String> cells = hasRow ? Fields.row(row) : Map.of();
-        return new Edit(op, item.requiredText("key"), cells, null, false, item.number("unchanged_since"));
+        return new Edit(
+                op,
+                item.requiredText("key"),
+                cells,
+                null,
+                false,
+                item.number("unchanged_since"),
+                secondsOrNever(item, EXPIRES_IN));
     }
 }

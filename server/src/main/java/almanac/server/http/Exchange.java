@@ -50,6 +50,7 @@ final class Exchange {
 
     private static final String BEARER = "Bearer ";
     private static final CharSequence IDEMPOTENCY_KEY = HttpHeaders.createOptimized("idempotency-key");
+    private static final CharSequence ACTOR = HttpHeaders.createOptimized("almanac-actor");
     private static final CharSequence TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
     private static final CharSequence NO_SNIFFING = HttpHeaders.createOptimized("nosniff");
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
@@ -226,8 +227,10 @@ final class Exchange {
 
     /** Ask once any JSON of the request has been read, since a retry may be known by those bytes. Any thread. */
     Caller caller() {
+        String actor = request.getHeader(ACTOR);
         return keyedCaller()
                 .inTenant(TenantCheck.idIn(request))
+                .actingFor(actor == null ? "" : StrictText.percentDecoded(actor))
                 .abandoningHistory(options.flag(Route.ABANDON_HISTORY, false));
     }
 

@@ -10,6 +10,7 @@ import almanac.engine.core.Page;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.history.RowQuery;
+import almanac.format.keyed.EntryTags;
 import almanac.format.snapshot.Commit;
 import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
@@ -40,7 +41,7 @@ final class HistoryRoutes {
     List<Route> routes() {
         return List.of(
                 read("/history", this::commits).taking(Route.PAGING),
-                read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
+                read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms", "key"),
                 read("/rows", this::rows).taking(Route.PAGING).taking("version", "where", "contains"),
                 Route.of(HttpMethod.POST, Route.TABLE + "/history/lookup", Route.Guard.READ, this::rowsAt)
                         .atBuilder(),
@@ -85,9 +86,10 @@ final class HistoryRoutes {
         String cursor = exchange.cursor();
         long after = cursor == null ? options.number("after", 0) : Page.numbers(cursor, 1)[0];
         int limit = options.pageLimit();
+        String key = options.text("key");
         long waitMillis = Math.min(options.number("wait_ms", 0), MAX_POLL_MILLIS);
         return exchange.capacity
-                .run(() -> engine.reads().changes(table, after, limit, waitMillis, exchange.charge()))
+                .run(() -> engine.reads().changes(table, after, key, limit, waitMillis, exchange.charge()))
                 .thenCompose(found -> {
                     Map<String, Object> reply = fields("version", found.through());
                     reply.put("next_cursor", found.more() ? exchange.cursorTo(Page.cursor(found.through())) : null);
@@ -95,10 +97,10 @@ final class HistoryRoutes {
                 });
     }
 
-    private static SlicedReply.Items itemsOf(Reads.Changes part) {
+    private SlicedReply.Items itemsOf(Reads.Changes part) {
         Supplier<Reads.Changes> rest = part.rest();
         return new SlicedReply.Items(
-                part.changes().stream().flatMap(HistoryRoutes::changeItems).iterator(),
+                part.changes().stream().flatMap(this::changeItems).iterator(),
                 rest == null ? null : () -> itemsOf(rest.get()));
     }
 
@@ -150,7 +152,7 @@ final class HistoryRoutes {
         int limit = exchange.options().pageLimit();
         return exchange.capacity
                 .run(() -> engine.reads().heldEdits(table, onlyClashes, cursor, limit, exchange.charge()))
-                .thenCompose(page -> SlicedReply.page(exchange, fields(), "edits", page, HistoryRoutes::heldEdit));
+                .thenCompose(page -> SlicedReply.page(exchange, fields(), "edits", page, this::heldEdit));
     }
 
     private CompletableFuture<Reply> editMarks(Exchange exchange) {
@@ -164,8 +166,9 @@ final class HistoryRoutes {
         });
     }
 
-    private static Map<String, Object> heldEdit(Reads.HeldEdit edit) {
-        return fields(
+    private Map<String, Object> heldEdit(Reads.HeldEdit edit) {
+        EntryTags.Expiry expiry = edit.tags().expiry();
+        Map<String, Object> item = fields(
                 "key",
                 edit.key(),
                 "row",
@@ -179,7 +182,10 @@ final class HistoryRoutes {
                 "clash",
                 edit.clash(),
                 "version",
-                edit.version());
+                edit.version(),
+                "expires",
+                expiry == null ? null : Reply.time(expiry.wallMillis()));
+        return signed(item, edit.tags().author());
     }
 
     private CompletableFuture<Reply> export(Exchange exchange) {
@@ -201,7 +207,7 @@ final class HistoryRoutes {
     private Map<String, Object> commit(Reads.Committed committed) {
         Commit commit = committed.commit();
         Map<String, Object> item = fields("version", committed.version());
-        item.put("time", Instant.ofEpochMilli(commit.wallMillis()).toString());
+        signed(item, authorOf(commit));
         item.put("kind", kind(commit));
         item.put("token", String.join(",", commit.tokens()));
         item.put(
@@ -215,12 +221,37 @@ final class HistoryRoutes {
         return item;
     }
 
-    private static Stream<Map<String, Object>> changeItems(Reads.Change change) {
-        return change.followsClear()
+    /** With no token unless the commit had just one. */
+    private static EntryTags.Author authorOf(Commit commit) {
+        return new EntryTags.Author(
+                commit.wallMillis(),
+                commit.tokens().size() == 1 ? commit.tokens().getFirst() : "",
+                commit.actor());
+    }
+
+    private Map<String, Object> signed(Map<String, Object> item, EntryTags.@Nullable Author author) {
+        item.put(
+                "time",
+                author == null
+                        ? null
+                        : Instant.ofEpochMilli(author.wallMillis()).toString());
+        item.put(
+                "token_name",
+                author == null || author.token().isEmpty()
+                        ? null
+                        : engine.tokens().nameOf(author.token()));
+        item.put("actor", author == null || author.actor().isEmpty() ? null : author.actor());
+        return item;
+    }
+
+    private Stream<Map<String, Object>> changeItems(Reads.Change change) {
+        EntryTags.Author author = change.author() != null ? change.author() : authorOf(change.commit());
+        Stream<Map<String, Object>> items = change.followsClear()
                 ? Stream.of(
                         fields("version", change.version(), "op", "clear", "key", change.key(), "row", null),
                         change(change))
                 : Stream.of(change(change));
+        return items.map(item -> signed(item, author));
     }
 
     private static Map<String, Object> change(Reads.Change change) {

@@ -54,6 +54,7 @@ final class Relay {
             "Authorization",
             "Idempotency-Key",
             TenantCheck.HEADER,
+            "Almanac-Actor",
             "If-Match",
             "If-None-Match",
             "Accept-Encoding",

@@ -131,7 +131,8 @@ final class TableRoutes {
                         "settle_hours",
                         "allow_shrink",
                         "max_removed_percent",
-                        "rules"),
+                        "rules",
+                        "deletions_expire_in"),
                 body -> {
                     CopySettings held = CopySettings.of(
                             body, exchange.grant(), roster.atStart().setting("tenant_max_copies", 5));
@@ -141,7 +142,10 @@ final class TableRoutes {
                             body.decimal("settle_hours"),
                             body.flag("allow_shrink"),
                             maxRemovedPercent(body),
-                            RuleFields.read(body.get("rules")));
+                            RuleFields.read(body.get("rules")),
+                            body.isNull("deletions_expire_in")
+                                    ? Long.valueOf(EditPolicy.NEVER)
+                                    : EditRoutes.secondsOrNever(body, "deletions_expire_in"));
                     return exchange.run(
                             () -> engine.tables()
                                     .configure(
@@ -246,6 +250,8 @@ final class TableRoutes {
         settings.put("allow_shrink", policy.allowsShrink());
         double percent = policy.effectiveMaxRemovedPercent();
         settings.put("max_removed_percent", percent < EditPolicy.ANY_PERCENT ? plain(percent) : null);
+        long seconds = policy.effectiveDeletionsExpireIn();
+        settings.put("deletions_expire_in", seconds == EditPolicy.NEVER ? null : seconds);
         settings.put("rules", RuleFields.write(policy.effectiveRules()));
         return settings;
     }

@@ -1,0 +1,180 @@
+package almanac.engine.maintain;
+
+import almanac.engine.admit.Workspace;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Deadlines;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Writes;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
+import almanac.format.cells.Keys;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clears the edits that have expired. A deadline is stored only in its entry, so it goes wherever the edit does, and a sweep
+ * reads all of a table's entries, a slice at a time. The table's {@link Deadlines} say when. Two sweeps at once do no harm.
+ * Tasks only.
+ */
+public final class Expiries {
+    private static final String SWEEP = "clear expired edits";
+    private static final long LOOK_MILLIS = 1000;
+    private static final int SWEEPS_AT_ONCE = 16;
+
+    /** Edits wait while the committer reads the entries of one commit's keys again. */
+    private static final int KEYS_PER_COMMIT = 4096;
+
+    private static final int BYTES_PER_COMMIT = 2 << 20;
+
+    /** A table's sweeps take at most about this part of the time, as far as the longest pause allows. */
+    private static final int SHARE = 30;
+
+    private static final long LONGEST_PAUSE_MILLIS = 30_000;
+
+    private final Node node;
+    private final Writes writes;
+    private final Permits turns;
+
+    /** The tables whose pointers have changed since the last look, and those that had a deadline then. */
+    private final Set<String> watched = new LinkedHashSet<>();
+
+    /** Those that are being swept, or rest after that. */
+    private final Set<TableName> busy = new HashSet<>();
+
+    public Expiries(Node node, Writes writes) {
+        this.node = node;
+        this.writes = writes;
+        this.turns = new Permits(node.scheduler(), SWEEPS_AT_ONCE);
+    }
+
+    public void start() {
+        String prefix = Pointer.FAMILY.prefix();
+        node.catalog().onChange(key -> {
+            if (key.startsWith(prefix)) {
+                watched.add(key.substring(prefix.length()));
+            }
+        });
+        node.catalog().stream(Pointer.FAMILY, "", "").forEach(pointer -> watched.add(pointer.name()));
+        Tasks.repeat(node.scheduler(), "look for expiries", LOOK_MILLIS, () -> watched.removeIf(name -> !look(name)));
+    }
+
+    /** Returns whether the table has a deadline. */
+    private boolean look(String table) {
+        Pointer pointer = node.catalog().get(Pointer.FAMILY, table);
+        if (pointer == null || !pointer.exists() || pointer.deadlines().nextMillis() == Deadlines.NEVER) {
+            node.scheduler().troubles().ended(SWEEP, table);
+            return false;
+        }
+        if (pointer.deadlines().nextMillis() <= node.clock().millis()
+                && isOwn(table)
+                && busy.add(TableName.parse(table))) {
+            node.scheduler().start(SWEEP, () -> sweepAndRest(TableName.parse(table)));
+        }
+        return true;
+    }
+
+    private boolean isOwn(String table) {
+        return node.members().ranked(Role.BUILD, "expire " + table).getFirst().equals(node.id());
+    }
+
+    private void sweepAndRest(TableName name) {
+        try {
+            long tookMillis = turns.with(() -> {
+                long startMillis = node.nowMillis();
+                node.scheduler().troubles().attempt(SWEEP, name.toString(), () -> sweep(name));
+                return node.nowMillis() - startMillis;
+            });
+            node.scheduler().sleep(Math.min(SHARE * tookMillis, LONGEST_PAUSE_MILLIS));
+        } finally {
+            busy.remove(name);
+        }
+    }
+
+    private void sweep(TableName name) {
+        node.catalog().sync();
+        long nowMillis = node.clock().millis();
+        Versioned<Pointer> record = node.pointer(name);
+        Pointer pointer = record.value();
+        if (pointer == null || pointer.deadlines().nextMillis() > nowMillis) {
+            return;
+        }
+        Table table = node.snapshots().at(pointer);
+        List<Layer> layers = Run.layers(table.snapshot().edits());
+        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        // A compaction may take large runs away while they are read.
+        try (Claims.Held _ = bits == 0 ? null : node.claims().open(pointer.snapshot(), Claims.Source.of(record))) {
+            Sweep sweep = new Sweep(name, nowMillis);
+            for (Slice slice : Slice.ALL.split(bits)) {
+                long bytes =
+                        Workspace.PARTITION_COPIES * (Run.bytes(table.snapshot().edits()) >> bits);
+                node.workspace()
+                        .with(name.tenant(), bytes, () -> {
+                            MergeCursor at = node.layers().open(layers, table.hash(), slice, Lane.BULK);
+                            return node.compute(() -> sweep.dueAmong(at));
+                        })
+                        .forEach(sweep::add);
+            }
+            sweep.send(new Operation.Expire.End(pointer.deadlines().sweeps(), sweep.leftMillis));
+        }
+    }
+
+    private final class Sweep {
+        /** @param bytes of its entry */
+        record Due(byte[] key, int bytes) {}
+
+        final TableName name;
+        final long nowMillis;
+        final List<byte[]> keys = new ArrayList<>();
+        long bytes;
+
+        /** The first deadline that has not come. */
+        long leftMillis = Deadlines.NEVER;
+
+        Sweep(TableName name, long nowMillis) {
+            this.name = name;
+            this.nowMillis = nowMillis;
+        }
+
+        List<Due> dueAmong(MergeCursor at) {
+            List<Due> due = new ArrayList<>();
+            while (at.next()) {
+                long dueMillis = at.value().dueMillis();
+                if (dueMillis <= nowMillis) {
+                    due.add(new Due(at.key().bytes(), at.rowBytes()));
+                } else {
+                    leftMillis = Math.min(leftMillis, dueMillis);
+                }
+            }
+            return due;
+        }
+
+        void add(Due due) {
+            if (keys.size() == KEYS_PER_COMMIT || bytes > BYTES_PER_COMMIT) {
+                send(null);
+            }
+            keys.add(due.key());
+            bytes += due.bytes();
+        }
+
+        void send(Operation.Expire.@Nullable End end) {
+            writes.send(name, new Operation.Expire(Keys.of(keys.size(), keys::get), nowMillis, end));
+            keys.clear();
+            bytes = 0;
+        }
+    }
+}

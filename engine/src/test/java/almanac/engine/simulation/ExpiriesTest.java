@@ -1,0 +1,202 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.history.Reads;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
+import almanac.format.snapshot.Commit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpiriesTest {
+    private static final long SECONDS = 100;
+    private static final long PAST_MILLIS = 1000 * SECONDS + 5000;
+
+    @Test
+    void overrideFallsBackToTheFileAndALaterEditCancels() {
+        Scene.small(scene -> {
+            scene.replace("", file(3, "1"));
+            Stream.of("k0", "k1", "new").forEach(key -> expiring(scene, Edit.Op.PUT, key));
+            expiring(scene, Edit.Op.DELETE, "k2");
+            scene.patch("k1", "a=3");
+
+            scene.outside.sleep(1000 * SECONDS - 1000);
+            assertThat(scene.rows()).containsExactly("k0,2", "k1,3", "new,2");
+            scene.outside.sleep(6000);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,3", "k2,1");
+            assertThat(scene.snapshot().commit().kind()).isEqualTo(Commit.Kind.EXPIRY);
+        });
+    }
+
+    @Test
+    void editThatComesDuringASweepKeepsItsRowAndItsOwnDeadline() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            expiring(scene, Edit.Op.PUT, "k0");
+            Network.Hold clear = scene.network.holdRequests(Scene.starting("Write"));
+            scene.cluster.within(PAST_MILLIS, "the sweep has found it", () -> clear.count() > 0);
+            clear.stop();
+
+            expiring(scene, Edit.Op.PUT, "k0");
+            clear.release();
+            scene.outside.sleep(5000);
+
+            assertThat(scene.rows()).containsExactly("k0,2");
+            scene.outside.sleep(PAST_MILLIS);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deadlineEndsAndReturnsWithItsEdit(boolean byUndo) {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            long edited = expiring(scene, Edit.Op.PUT, "k0");
+            UploadResult overwrite = scene.replace("overwrite_edits=true", file(1, "3"));
+            scene.outside.sleep(PAST_MILLIS);
+            assertThat(scene.ledger.now().version()).isEqualTo(overwrite.version());
+
+            long back = byUndo ? scene.undo(overwrite) : scene.restore(edited);
+
+            assertThat(scene.ledger.at(back).rows().get("k0")).containsEntry("a", "2");
+            scene.outside.sleep(5000);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void editThatRepeatsSettledComesBackWithItsDeadline() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            configure(scene, new EditPolicy(null, 0.0, null));
+            UploadResult wrong = scene.replace("", file(1, "2"));
+            expiring(scene, Edit.Op.PUT, "k0");
+            IntStream.range(0, 3).forEach(_ -> scene.replace("", file(1, "2")));
+            assertThat(held(scene)).isEmpty();
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).containsExactly("k0,2");
+            scene.outside.sleep(PAST_MILLIS);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void onlyDeletionsOfKeysThatNoFileHasExpireByDefault() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "filed,1", "erased,1");
+            scene.delete("erased");
+            purge(scene);
+            configure(scene, new EditPolicy(null, null, null, null, null, SECONDS));
+            Stream.of("filed", "erased", "later", "merged", "short").forEach(scene::delete);
+            scene.replace("mode=merge", "id,a", "merged,1");
+            assertThat(held(scene))
+                    .filteredOn(edit -> edit.tags().expiry() != null)
+                    .map(Reads.HeldEdit::key)
+                    .containsExactlyInAnyOrder("later", "short");
+            scene.replace("", "id,a", "filed,1", "erased,1", "later,1", "merged,1");
+
+            scene.outside.sleep(PAST_MILLIS);
+
+            assertThat(scene.rows()).isEmpty();
+            assertThat(held(scene))
+                    .map(Reads.HeldEdit::key)
+                    .containsExactlyInAnyOrder("filed", "erased", "later", "merged");
+        });
+    }
+
+    @Test
+    void purgeCancelsTheExpiryOfADeletionWhoseRowItErasesAndTakesItsAuthor() {
+        Scene.small(scene -> {
+            scene.replace("", file(2, "1"));
+            expiring(scene, Edit.Op.DELETE, "k0");
+            expiring(scene, Edit.Op.DELETE, "unfiled");
+            expiring(scene, Edit.Op.PUT, "k1");
+
+            purge(scene);
+            assertThat(held(scene))
+                    .filteredOn(edit -> edit.tags().author() != null)
+                    .map(Reads.HeldEdit::key)
+                    .containsExactly("k1");
+            scene.outside.sleep(PAST_MILLIS);
+            scene.replace("", file(2, "1"));
+
+            assertThat(scene.rows()).containsExactly("k1,1");
+            assertThat(held(scene)).map(Reads.HeldEdit::key).containsExactly("k0");
+        });
+    }
+
+    @Test
+    void tableOfShortLivedKeysStopsGrowing() {
+        Scene.large(scene -> {
+            scene.replace("", file(1, "1"));
+            configure(scene, new EditPolicy(null, null, null, null, null, 1L));
+            for (int key = 0; key < 150; key++) {
+                scene.put("short" + key, "a=1");
+                scene.delete("short" + key);
+                scene.outside.sleep(1000);
+            }
+
+            assertThat(scene.snapshot().edits().stream()
+                            .mapToLong(
+                                    run -> run.inserts().rows() + run.deletes().rows())
+                            .sum())
+                    .isLessThan(50);
+        });
+    }
+
+    @Test
+    void changesOfOneKeyAreFoundWithoutReadingEveryCommit() {
+        Scene.small(scene -> {
+            scene.replace("", file(2, "1"));
+            scene.auditor.stop();
+            for (int edit = 0; edit < 900; edit++) {
+                scene.put(edit % 3 == 0 ? "often" : edit % 300 == 1 ? "seldom" : "k0", "a=" + edit);
+            }
+
+            Reads.Changes seldom = changes(scene, 1, "seldom");
+            assertThat(seldom.changes()).map(Reads.Change::version).containsExactly(3L, 303L, 603L);
+            assertThat(seldom.more()).isFalse();
+            Reads.Changes first = changes(scene, 1, "often");
+            assertThat(first.more()).isTrue();
+            assertThat(first.changes().size()
+                            + changes(scene, first.through(), "often").changes().size())
+                    .isEqualTo(300);
+        });
+    }
+
+    private static Reads.Changes changes(Scene scene, long after, String key) {
+        return scene.call(engine ->
+                Readers.charged(engine, charge -> engine.reads().changes(TABLE, after, key, 1000, 0, charge)));
+    }
+
+    private static long expiring(Scene scene, Edit.Op op, String key) {
+        Edit edit = Edit.of(op, key, op == Edit.Op.PUT ? Map.of("a", "2") : Map.of())
+                .expiringIn(SECONDS);
+        return scene.send(scene.auditor.ask(scene.ledger, new Batch(List.of(new Batch.Step(edit, null)))));
+    }
+
+    private static void configure(Scene scene, EditPolicy policy) {
+        scene.call(engine -> engine.tables().configure(TABLE, new Caller("", "configure"), null, null, policy));
+    }
+
+    private static void purge(Scene scene) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+    }
+
+    private static List<Reads.HeldEdit> held(Scene scene) {
+        return scene.call(engine -> HeldEdits.read(engine, TABLE, false, 100));
+    }
+}
