@@ -131,11 +131,12 @@ class BackupTest {
         long jump = recovery.required("version").asLong();
         assertThat(fileOf(recovery)).isEqualTo(fileOf(third));
         Almanac client = connect(recovered, token);
-        assertThatThrownBy(connect(recovered, adminToken)::status).hasMessageContaining("unknown or revoked");
+        assertThatThrownBy(connect(recovered, adminToken)::status).hasMessageContaining("unknown, revoked or expired");
         assertThatThrownBy(client::placement).hasMessageContaining("suspended");
         connect(recovered, recovered.config().adminToken()).revokeToken("acme", leaked.id());
         almanac.ok("token resume --dir recovered");
-        assertThatThrownBy(connect(recovered, leaked.secret())::placement).hasMessageContaining("unknown or revoked");
+        assertThatThrownBy(connect(recovered, leaked.secret())::placement)
+                .hasMessageContaining("unknown, revoked or expired");
         Table again = client.table("acme/prices");
         assertThat(export(again)).isEqualTo(rows);
         Table fedAgain = client.table("acme/fed");

@@ -76,7 +76,7 @@ class RotationTest {
             rotating.set(false);
             int count = edits.get();
             assertThat(table.info().rows()).isEqualTo(1 + count);
-            assertThatThrownBy(oldAdmin::status).hasMessageContaining("unknown or revoked");
+            assertThatThrownBy(oldAdmin::status).hasMessageContaining("unknown, revoked or expired");
             assertThat(almanac.ok("status --dir prod --json").json().required("nodes"))
                     .allMatch(node -> node.required("ready").asBoolean()
                             && !node.at("/config/needs_restart").asBoolean());
@@ -107,7 +107,7 @@ class RotationTest {
             assertThat(known.adminTokens())
                     .hasSize(2)
                     .allSatisfy(token -> assertThatThrownBy(Almanac.connect(List.of(node.url()), token)::status)
-                            .hasMessageContaining("unknown or revoked"));
+                            .hasMessageContaining("unknown, revoked or expired"));
             assertThat(known.betweenNodes()).hasSize(2).allMatch(secret -> statusOfCall(node, secret) == 401);
             almanac.ok("status --dir prod");
         } finally {
