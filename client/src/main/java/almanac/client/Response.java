@@ -5,6 +5,7 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
@@ -75,6 +76,13 @@ record Response(int status, HttpHeaders headers, JsonTree json, InputStream stre
 
     Problem problem() {
         return new Problem(status, json);
+    }
+
+    /** The URLs of those that share the parts of the upload that it has opened. */
+    List<String> builders() {
+        return headers.firstValue("Almanac-Builders")
+                .map(urls -> List.of(urls.split(",")))
+                .orElse(List.of());
     }
 
     long retryAfterNanos() {

@@ -266,7 +266,7 @@ public final class Table {
         return upload(
                 opening.json().required("upload").asString(),
                 transport.crewOf(opening),
-                opening.json().path("builders").size());
+                opening.builders().size());
     }
 
     /** The open uploads, and the last 20 that have ended within a day, refused ones too. The newest comes first. */

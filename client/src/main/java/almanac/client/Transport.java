@@ -125,7 +125,7 @@ final class Transport {
         if (given(entry).isEmpty()) {
             return null;
         }
-        return new Crew(Json.list(opening.json().path("builders"), JsonTree::asString).stream()
+        return new Crew(opening.builders().stream()
                 .filter(url -> url.startsWith(URI.create(entry).getScheme() + "://"))
                 .map(url -> given(url).orElseGet(() -> builders.computeIfAbsent(url, this::unprobed)))
                 .toList());

@@ -98,7 +98,8 @@ class CrewTest {
     }
 
     private Upload open(UnaryOperator<String> entrysOwnUrl) {
-        opening.set(Answer.ok("{'upload': 'u', 'builders': ['" + first.url() + "', '" + second.url() + "']}")
+        opening.set(Answer.ok("{'upload': 'u'}")
+                .with("Almanac-Builders", first.url() + "," + second.url())
                 .with("Almanac-Node", entrysOwnUrl.apply(entry.url().toString())));
         return Almanac.connect(
                         List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(Duration.ofMillis(300)))

@@ -70,6 +70,7 @@ final class Relay {
             "ETag",
             "Vary",
             "Almanac-Version",
+            UploadRoutes.BUILDERS_HEADER,
             "Retry-After",
             "WWW-Authenticate");
 

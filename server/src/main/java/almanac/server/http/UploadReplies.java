@@ -75,7 +75,12 @@ final class UploadReplies {
         return reply;
     }
 
-    static Map<String, Object> cut(Map<String, Object> opening, CutPlan plan) {
+    static Map<String, Object> opening(Outcome.Opened opened) {
+        return fields("upload", Ids.text(opened.upload()), "base", opened.base());
+    }
+
+    static Map<String, Object> cut(Outcome.Opened opened, CutPlan plan) {
+        Map<String, Object> opening = opening(opened);
         opening.putAll(fields("rows_from", plan.rowsFrom(), "first_top", plan.firstTop(), "top", plan.laterTop()));
         return opening;
     }

@@ -33,11 +33,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads, restores and undo. Only a builder runs these handlers. */
 final class UploadRoutes {
+    static final String BUILDERS_HEADER = "Almanac-Builders";
+
     private static final String UPLOAD = Route.TABLE + "/uploads/{upload}";
     private static final String[] OPTIONS = {
         "key",
@@ -175,7 +178,7 @@ final class UploadRoutes {
                     engine.tenants().require(table.tenant());
                     return builder().parts().open(table, exchange.caller(), options);
                 },
-                opened -> Reply.json(opening(table, opened))));
+                opened -> withBuilders(table, UploadReplies.opening(opened))));
     }
 
     private CompletableFuture<Reply> cut(Exchange exchange) {
@@ -199,16 +202,18 @@ final class UploadRoutes {
                                     .cutFiles()
                                     .open(table, exchange.caller(), options, encoding, whole, plan.isPresent());
                             return outcome instanceof Outcome.Opened opened
-                                    ? UploadReplies.cut(opening(table, opened), plan.orElseThrow())
+                                    ? UploadReplies.cut(opened, plan.orElseThrow())
                                     : UploadReplies.settled((Outcome.Ended) outcome);
                         },
-                        Reply::json));
+                        reply -> withBuilders(table, reply)));
     }
 
-    private Map<String, Object> opening(TableName table, Outcome.Opened opened) {
-        List<String> builders =
-                engine.buildersFor(table).stream().map(roster::urlOf).toList();
-        return Reply.fields("upload", Ids.text(opened.upload()), "base", opened.base(), "builders", builders);
+    /** They are only advice, so they stay out of the body, which a retry must get unchanged. */
+    private Reply withBuilders(TableName table, Map<String, Object> opening) {
+        return Reply.json(opening)
+                .with(
+                        BUILDERS_HEADER,
+                        engine.buildersFor(table).stream().map(roster::urlOf).collect(Collectors.joining(",")));
     }
 
     private CompletableFuture<Reply> putPart(Exchange exchange) {
