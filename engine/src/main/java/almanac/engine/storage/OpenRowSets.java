@@ -55,9 +55,29 @@ public final class OpenRowSets {
     public record Partners(List<String> others, int place) {
         public static final Partners NONE = new Partners(List.of(), 0);
 
-        /** Where this node's share of so many pieces starts. */
-        int firstOf(int pieces) {
-            return pieces * place / (others.size() + 1);
+        /** A partner has made about so many of its pieces by the time this node has. */
+        private static final int LEAD_PIECES = 12;
+
+        /** Whom to ask for a piece, before making it. */
+        record Turn(int piece, List<String> asked) {}
+
+        /** Each of so many pieces once. The partners' are fetched while this node makes its own, a little behind their making. */
+        List<Turn> turns(int pieces) {
+            int nodes = others.size() + 1;
+            List<Turn> turns = new ArrayList<>();
+            for (int step = 0; turns.size() < pieces; step++) {
+                for (int ahead = 0; ahead < nodes; ahead++) {
+                    int maker = (place + ahead) % nodes;
+                    int inShare = ahead == 0 ? step : step - LEAD_PIECES;
+                    int piece = pieces * maker / nodes + inShare;
+                    if (inShare >= 0 && piece < pieces * (maker + 1) / nodes) {
+                        List<String> asked = new ArrayList<>(others);
+                        Collections.rotate(asked, 1 - ahead);
+                        turns.add(new Turn(piece, asked));
+                    }
+                }
+            }
+            return turns;
         }
     }
 
@@ -289,11 +309,10 @@ public final class OpenRowSets {
         settle(index);
         AtomicInteger made = new AtomicInteger();
         AtomicBoolean metDamage = new AtomicBoolean();
-        int first = partners.firstOf(names.size());
-        for (int turn = 0; turn < names.size(); turn++) {
-            int place = (first + turn) % names.size();
+        for (Partners.Turn turn : partners.turns(names.size())) {
+            int place = turn.piece();
             if (index.get(place).isCompletedExceptionally()) {
-                index.set(place, disk.makeWith(partners.others(), names.get(place), layout.fileBytes(), output -> {
+                index.set(place, disk.makeWith(turn.asked(), names.get(place), layout.fileBytes(), output -> {
                     try {
                         made.incrementAndGet();
                         IndexWriter.write(rows, layout, partitions.get(place), output);

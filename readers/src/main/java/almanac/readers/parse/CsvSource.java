@@ -36,6 +36,9 @@ final class CsvSource implements RowParser.Source {
     /** After this long without a piece, the rows gathered so far are parsed, so that they take less memory. */
     private static final long PATIENCE_MILLIS = 500;
 
+    /** Then other files get the thread. */
+    private static final int STEPS_IN_A_ROW = 16;
+
     /** What becomes of the text. */
     private interface Phase {
         /** Returns whether more is wanted. */
@@ -159,35 +162,51 @@ final class CsvSource implements RowParser.Source {
     private void resume(Phase phase) {
         Slice text = afterHeader;
         afterHeader = Slice.of(new byte[0]);
-        deliver(phase, text);
+        if (phase.accept(text, input.ended())) {
+            run(phase, () -> step(phase));
+        }
     }
 
+    /** A change of thread takes about as long as a step, so a large file goes on for as long as it needn't wait. */
     private void step(Phase phase) {
+        for (int steps = small ? 1 : STEPS_IN_A_ROW; steps > 0 && !open.isDone(); steps--) {
+            if (!tryStep(phase)) {
+                return;
+            }
+        }
+        run(phase, () -> step(phase));
+    }
+
+    /** Returns whether another step may follow at once. */
+    private boolean tryStep(Phase phase) {
         CompletableFuture<Void> room = phase instanceof RowsPhase rows && !small ? rows.pipeline.awaitRoom() : null;
         if (room != null) {
             await(phase, room, _ -> step(phase));
-            return;
+            return false;
         }
         // The header is looked for in a little text, so that an open source holds no copy of a whole piece.
         Slice text = input.poll(phase instanceof HeaderPhase ? 16 << 10 : memory.chunkBytes());
         if (text != null) {
             body.unzipped(text.length());
             small &= input.bytes() <= TextMemory.SMALL_UPLOAD_BYTES;
-            deliver(phase, text);
-            return;
+            return phase.accept(text, input.ended());
         }
-        await(phase, nextPiece == null ? body.next() : nextPiece, piece -> {
-            small &= piece.length <= TextMemory.SMALL_UPLOAD_BYTES;
-            nextPiece = small || piece.length == 0 ? null : body.next();
-            input.feed(piece);
+        CompletableFuture<byte[]> piece = nextPiece == null ? body.next() : nextPiece;
+        if (!small && piece.state() == Future.State.SUCCESS) {
+            feed(piece.resultNow());
+            return true;
+        }
+        await(phase, piece, arrived -> {
+            feed(arrived);
             step(phase);
         });
+        return false;
     }
 
-    private void deliver(Phase phase, Slice text) {
-        if (phase.accept(text, input.ended())) {
-            run(phase, () -> step(phase));
-        }
+    private void feed(byte[] piece) {
+        small &= piece.length <= TextMemory.SMALL_UPLOAD_BYTES;
+        nextPiece = small || piece.length == 0 ? null : body.next();
+        input.feed(piece);
     }
 
     private <T> void await(Phase phase, CompletableFuture<T> event, Consumer<T> then) {

@@ -26,11 +26,14 @@ final class StreamedBody implements Body {
     private static final int FIRST_PIECE_BYTES = 256 << 10;
     private static final int PIECES_AHEAD = 3;
 
+    /** Of the largest pieces. They bridge the waits of the reader's threads for a core, which a fast sender can't make up for. */
+    private static final int MOST_PIECES_AHEAD = 6;
+
     /** What a paused request goes on reading. */
     private static final int PAUSED_BYTES = 4 << 20;
 
     /** With the smallest pieces, and the one that its reader has. Larger ones are used only if there is room. */
-    static final int LEAST_HELD_BYTES = PAUSED_BYTES + (PIECES_AHEAD + 1) * FIRST_PIECE_BYTES;
+    static final int LEAST_HELD_BYTES = PAUSED_BYTES + heldBytes(FIRST_PIECE_BYTES);
 
     /** A reader that has waited this long gets what there is. */
     private static final long GATHER_MILLIS = 250;
@@ -112,7 +115,7 @@ final class StreamedBody implements Body {
     }
 
     private void readOn() {
-        if (failure == null && !ended && ready.size() < PIECES_AHEAD) {
+        if (failure == null && !ended && ready.size() < piecesAhead(pieceBytes)) {
             exchange.inviteBody();
             exchange.request.resume();
         }
@@ -142,7 +145,7 @@ final class StreamedBody implements Body {
             return;
         }
         deliver();
-        if (ready.size() >= PIECES_AHEAD) {
+        if (ready.size() >= piecesAhead(pieceBytes)) {
             exchange.request.pause();
         }
     }
@@ -153,9 +156,17 @@ final class StreamedBody implements Body {
         Budget budget = exchange.capacity.budget();
         if (wider > pieceBytes
                 && budget.usedBytes() < budget.bytes() / 4
-                && exchange.charge().tryAdd((PIECES_AHEAD + 1L) * (wider - pieceBytes))) {
+                && exchange.charge().tryAdd(heldBytes(wider) - heldBytes(pieceBytes))) {
             pieceBytes = wider;
         }
+    }
+
+    private static int piecesAhead(int pieceBytes) {
+        return pieceBytes == MAX_PIECE_BYTES ? MOST_PIECES_AHEAD : PIECES_AHEAD;
+    }
+
+    private static int heldBytes(int pieceBytes) {
+        return (piecesAhead(pieceBytes) + 1) * pieceBytes;
     }
 
     /** A commit checks an issued token again, but can't tell which of the admin's began the upload. */

@@ -14,6 +14,9 @@ import io.vertx.core.net.impl.ConnectionBase;
 final class Wakeups {
     static final int RARE_BYTES = 512 << 10;
 
+    /** Linux sizes a socket's buffer by the round trip, which nearby is too little. Asking for so much once makes it hold that. */
+    private static final int BUFFERED_BYTES = 6 << 20;
+
     private static final ChannelOption<Integer> LEAST_BYTES = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 
     private final HttpServerRequest request;
@@ -30,6 +33,9 @@ final class Wakeups {
                 && request.connection() instanceof ConnectionBase connection) {
             areRare = rare;
             try {
+                if (rare) {
+                    connection.channel().config().setOption(LEAST_BYTES, BUFFERED_BYTES);
+                }
                 connection.channel().config().setOption(LEAST_BYTES, rare ? RARE_BYTES : 1);
             } catch (ChannelException _) {
                 // It has closed.

@@ -176,7 +176,7 @@ public final class RunningNode implements AutoCloseable {
                                         Runtime.getRuntime().maxMemory()
                                                 / HEAP_PER_COPY_THREAD
                                                 / (self.has(Role.BUILD) ? 2 : 1)),
-                                Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
+                                Math.clamp(cores * 3 / 4 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
                 Trash.bytesPerSecond(cluster),
                 scheduler.troubles());
         ParallelRowParser parser = null;
