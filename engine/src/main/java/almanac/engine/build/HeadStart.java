@@ -29,6 +29,9 @@ public final class HeadStart implements AutoCloseable {
     /** Up to so many slices of edits take less time to meet than a second round. */
     private static final int FEW_SLICES = 2;
 
+    /** With fewer, the rest of a file may arrive before a round has ended. */
+    private static final long PRACTISED_FROM_ROWS = 10_000_000;
+
     private final Node node;
     private final Upload upload;
     private final Staging staging;
@@ -48,22 +51,29 @@ public final class HeadStart implements AutoCloseable {
                 && upload.progress().builder().equals(node.id());
     }
 
-    /** Another chunk of the file has come. */
-    public void carryOn(boolean isComparing) {
-        if (!isComparing || !mayBegin) {
+    /** Another chunk of the file has come, which makes so many rows. */
+    public void carryOn(boolean isComparing, long rows) {
+        if (!mayBegin || !(isComparing || rows >= PRACTISED_FROM_ROWS)) {
+            return;
+        }
+        Table table = node.table(upload.table());
+        boolean areMany = Run.bytes(table.snapshot().edits())
+                > (long) FEW_SLICES * node.sizes().sliceBytes();
+        if (areMany ? !isComparing : rows < PRACTISED_FROM_ROWS) {
             return;
         }
         mayBegin = false;
-        Table table = node.table(upload.table());
-        if (Run.bytes(table.snapshot().edits())
-                <= (long) FEW_SLICES * node.sizes().sliceBytes()) {
-            return;
-        }
         ObjectWriter objects = ObjectWriter.atRandom(node, upload.id())
                 .labelled(new Label(upload.table(), node.catalog().revision()));
-        Replacement same =
-                Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
-        Rebaser rebaser = new Rebaser(node, upload.table(), same, () -> objects);
+        if (areMany) {
+            rehearse(table, objects);
+        } else {
+            practise(table, objects);
+        }
+    }
+
+    private void rehearse(Table table, ObjectWriter objects) {
+        Rebaser rebaser = new Rebaser(node, upload.table(), sameAs(table).unchanged(), () -> objects);
         rehearsing = rebaser;
         beganMillis = node.nowMillis();
         rehearsed = node.scheduler()
@@ -71,6 +81,23 @@ public final class HeadStart implements AutoCloseable {
                     rehearsal = rebaser.rehearse(table, nothing(table));
                     rehearsal.rebased().edits().forEach(run -> staging.add(run.files()));
                 }));
+    }
+
+    /** Nothing uses its result. A round takes several times as long while its code is cold, here and on the copies. */
+    private void practise(Table table, ObjectWriter objects) {
+        if (table.base().file().rows() == 0 || node.fileRows().mayBeUnopened(upload.table())) {
+            return;
+        }
+        Rebaser rebaser = new Rebaser(node, upload.table(), sameAs(table), () -> objects);
+        rehearsing = rebaser;
+        node.scheduler()
+                .start(
+                        "practise a rebase",
+                        () -> Tasks.attempt("practise a rebase", () -> rebaser.rehearse(table, nothing(table))));
+    }
+
+    private static Replacement sameAs(Table table) {
+        return Replacement.of(table.schema(), List.of(), table.base().file());
     }
 
     /** What is done of the first round, for a file that has all arrived and is up to date with that table. */

@@ -219,12 +219,13 @@ public final class RowSetHost {
     private static Duplicates duplicates(IndexedRows rows, int first) {
         List<byte[]> partitions = new ArrayList<>();
         int bits = DuplicateList.sliceBits(rows.set());
+        boolean repeatsKeys = rows.repeatsKeys();
         for (int index = first, bytes = 0; index < 1 << bits && bytes < REPLY_BYTES; index++) {
             Slice slice = new Slice(bits, index);
             if (!rows.stripes().holds(slice.firstHash())) {
                 break;
             }
-            partitions.add(rows.duplicates(slice));
+            partitions.add(repeatsKeys ? rows.duplicates(slice) : new byte[0]);
             bytes += partitions.getLast().length;
         }
         return new Duplicates(partitions);

@@ -95,7 +95,7 @@ final class Receiver {
             for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
                 RowParser.Chunk<Matched> chunk = next.get();
                 Matched matched = likeness.consider(chunk.value(), schema, packing);
-                headStart.carryOn(likeness.isComparing());
+                headStart.carryOn(likeness.isComparing(), rows);
                 repeats.add(matched);
                 lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
                 rows += chunk.rows();

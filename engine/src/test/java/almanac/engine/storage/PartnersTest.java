@@ -13,8 +13,11 @@ class PartnersTest {
         for (int pieces : List.of(0, 1, 2, 16, 256)) {
             for (Partners partners :
                     List.of(Partners.NONE, new Partners(List.of("a"), 1), new Partners(List.of("c", "a"), 1))) {
-                assertThat(partners.turns(pieces).stream().map(Partners.Turn::piece).sorted())
-                        .containsExactlyElementsOf(IntStream.range(0, pieces).boxed().toList());
+                assertThat(partners.turns(pieces).stream()
+                                .map(Partners.Turn::piece)
+                                .sorted())
+                        .containsExactlyElementsOf(
+                                IntStream.range(0, pieces).boxed().toList());
             }
         }
     }
@@ -22,7 +25,8 @@ class PartnersTest {
     @Test
     void aPieceIsAskedOfItsMakerFirstAndOnlyAfterItsTurnThere() {
         List<Partners.Turn> ofA = new Partners(List.of("b", "c"), 0).turns(256);
-        List<Integer> ofC = new Partners(List.of("a", "b"), 2).turns(256).stream().map(Partners.Turn::piece).toList();
+        List<Integer> ofC = new Partners(List.of("a", "b"), 2)
+                .turns(256).stream().map(Partners.Turn::piece).toList();
 
         assertThat(ofA).filteredOn(turn -> turn.piece() >= 170).hasSize(86).allSatisfy(turn -> {
             assertThat(turn.asked()).containsExactly("c", "b");
