@@ -223,11 +223,11 @@ public record Base(
         return with(lineage.with(next));
     }
 
-    /** For a copy that is only read. It names no trail, and keeps no versions. */
+    /** For a copy that is only read. It names no trail, and keeps no versions. A backup needs its deliveries. */
     public Base withoutLineage() {
         List<Past> folds =
                 past.stream().filter(earlier -> earlier.version() == version).toList();
-        return new Base(version, replacedAt, content, folds, oldestVersion);
+        return new Base(version, replacedAt, content, folds, oldestVersion).with(lineage.deliveries());
     }
 
     private Tenure tenureAt(long atVersion) {
