@@ -5,12 +5,24 @@ import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The seeded hash that partitions and orders a table's keys. Hashes compare as unsigned numbers. */
 public final class KeyHash {
+    /** See {@link #ofShort}. */
+    public static final int MAX_SHORT_BYTES = 2 * Long.BYTES - 1;
+
     private final long seed;
     private final Hasher64 hasher;
+
+    /** The two words of komihash's state, once it has taken the seed. */
+    private final long one;
+
+    private final long other;
 
     public KeyHash(long seed) {
         this.seed = seed;
         this.hasher = Hashing.komihash5_0(seed);
+        long even = 0x243f6a8885a308d3L ^ (seed & 0x5555555555555555L);
+        long odd = 0x452821e638d01377L ^ (seed & 0xaaaaaaaaaaaaaaaaL);
+        other = odd + Math.unsignedMultiplyHigh(even, odd);
+        one = (even * odd) ^ other;
     }
 
     public long seed() {
@@ -20,6 +32,20 @@ public final class KeyHash {
     /** Which of 2^{@code bits} partitions holds a hash: its top bits. */
     public static int partition(long hash, int bits) {
         return (int) (hash >>> 1 >>> (63 - bits));
+    }
+
+    /**
+     * The same as {@link #of} for a key of 1 to 15 bytes, which are the first of two words. The library takes only arrays, and
+     * twice as long.
+     */
+    public long ofShort(long first, long second, int length) {
+        long end = 1L << (length << 3);
+        long last = ((length < Long.BYTES ? first : second) & (end - 1)) | end;
+        long left = one ^ (length < Long.BYTES ? last : first);
+        long right = length < Long.BYTES ? other : other ^ last;
+        long high = other + Math.unsignedMultiplyHigh(left, right);
+        long low = (left * right) ^ high;
+        return (low * high) ^ (high + Math.unsignedMultiplyHigh(low, high));
     }
 
     public long of(byte[] key) {

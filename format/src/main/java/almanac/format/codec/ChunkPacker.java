@@ -1,6 +1,7 @@
 package almanac.format.codec;
 
 import almanac.format.bytes.Buffer;
+import almanac.format.bytes.Words;
 import almanac.format.cells.KeyHash;
 import java.util.Arrays;
 
@@ -70,7 +71,12 @@ public final class ChunkPacker {
         int[] lengths = batch.lengths;
         byte[] chosen = order.reach(batch.chunk.rows());
         for (int row = 0, count = batch.rows, first = batch.firstRow; row < count; row++) {
-            chosen[first + row] = (byte) Stripes.of(hash.of(text, starts[row], lengths[row]));
+            int start = starts[row];
+            int length = lengths[row];
+            chosen[first + row] = (byte) Stripes.of(
+                    length > 0 && length <= KeyHash.MAX_SHORT_BYTES
+                            ? hash.ofShort(Words.get(text, start), Words.get(text, start + Long.BYTES), length)
+                            : hash.of(text, start, length));
         }
     }
 }

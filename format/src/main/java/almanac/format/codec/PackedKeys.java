@@ -29,8 +29,11 @@ public final class PackedKeys {
      */
     public int read(Codec codec, boolean isEven, byte[] rows, int from, int to) {
         int end = isEven ? step(codec.headBytes(), from, to) : walk(codec, rows, from, to);
-        readKeys(codec, rows);
-        hashKeys();
+        if (!(codec.column(0).form() instanceof Pattern pattern
+                && pattern.hashAll(rows, heads, count, Codec.FIRST_BIT, hash, hashes))) {
+            readKeys(codec, rows);
+            hashKeys();
+        }
         return end;
     }
 

@@ -3,6 +3,7 @@ package almanac.format.codec;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Words;
+import almanac.format.cells.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +108,36 @@ final class Pattern implements Form {
             unpackWord(word, rows, heads, count, bit, out, offset);
             bit += word.bits();
         }
+    }
+
+    /** Hashes the cells of many rows without writing them. False, with nothing to use, unless all are short and in their heads. */
+    boolean hashAll(byte[] rows, int[] heads, int count, int bit, KeyHash hash, long[] hashes) {
+        if (first == null || shortest == 0 || longest > KeyHash.MAX_SHORT_BYTES) {
+            return false;
+        }
+        Word second = first.next() == null ? first : first.next();
+        if ((first.hexadecimal() | second.hexadecimal()) != 0 || bit + bits() > Long.SIZE) {
+            return false;
+        }
+        int codeMask = ~(-1 << codeBits());
+        int firstBit = bit + codeBits();
+        int secondBit = firstBit + first.bits();
+        long firstVarying = first.varying();
+        long firstConstant = first.constant();
+        long secondVarying = second.varying();
+        long secondConstant = second.constant();
+        int least = shortest;
+        int any = 0;
+        for (int row = 0; row < count; row++) {
+            long head = Words.get(rows, heads[row]);
+            int above = ((int) (head >>> bit) & codeMask) - 1;
+            any |= above;
+            hashes[row] = hash.ofShort(
+                    Long.expand(head >>> firstBit, firstVarying) | firstConstant,
+                    Long.expand(head >>> secondBit, secondVarying) | secondConstant,
+                    least + above);
+        }
+        return any >= 0;
     }
 
     @Override

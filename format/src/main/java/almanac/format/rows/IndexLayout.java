@@ -40,7 +40,7 @@ public final class IndexLayout {
 
     private final long salt;
     private final int positionBits;
-    private final int entryBits;
+    final int entryBits;
 
     public IndexLayout(OpenRows rows) {
         this(rows, 0);
@@ -147,11 +147,15 @@ public final class IndexLayout {
         return entry >>> positionBits << Byte.SIZE | tag;
     }
 
+    int bitOfEntry(int slot) {
+        return slots * Byte.SIZE + slot * entryBits;
+    }
+
     /** Fills the line's first empty slot, which is that one. */
     void put(byte[] bytes, int line, int slot, int tag, long entry) {
         bytes[line + slot] = (byte) tag;
         // The word that ends with the entry, so that no write reaches into the next cache line.
-        int bit = slots * Byte.SIZE + slot * entryBits;
+        int bit = bitOfEntry(slot);
         int word = ((bit + entryBits - 1) >>> 3) - (Long.BYTES - 1);
         long kept = entry & ~(-1L << entryBits);
         Words.set(bytes, line + word, Words.get(bytes, line + word) | kept << (bit - word * Byte.SIZE));

@@ -3,7 +3,6 @@ package almanac.format.rows;
 import almanac.format.bytes.Output;
 import almanac.format.bytes.Words;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
@@ -15,9 +14,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class IndexLines {
     private static final int GROUP_BITS = 9;
-    private static final int GROUP_LINES = 1 << GROUP_BITS;
-    private static final int LINE_SHIFT = Long.SIZE - GROUP_BITS;
-    private static final int TAG_SHIFT = LINE_SHIFT - Byte.SIZE;
+    static final int GROUP_LINES = 1 << GROUP_BITS;
+    static final int LINE_SHIFT = Long.SIZE - GROUP_BITS;
+    static final int TAG_SHIFT = LINE_SHIFT - Byte.SIZE;
     private static final long BELOW_TAG = ~(-1L << TAG_SHIFT);
     private static final long TOPS = Words.ONES << 7;
 
@@ -25,7 +24,7 @@ final class IndexLines {
     private static final int MAX_WAITING_ROWS = 4 << 20;
 
     /** Until a line is sealed, the place of its check counts its filled slots. */
-    private static final int FILLED = IndexLayout.CHECKED_BYTES;
+    static final int FILLED = IndexLayout.CHECKED_BYTES;
 
     /** Megabytes, which serve partition after partition, since fresh memory would cost more than the work. */
     private record Memory(byte[] lines, byte[] marks, long[] waiting) {}
@@ -49,6 +48,7 @@ final class IndexLines {
     private final long[] doubtful;
 
     private int doubts;
+    private boolean areLinesWritten;
 
     /** Stored only so that the compiler keeps the loads. */
     @SuppressWarnings("unused")
@@ -93,16 +93,16 @@ final class IndexLines {
         for (WeakReference<Memory> spare; (spare = SPARES.poll()) != null; ) {
             Memory memory = spare.get();
             if (memory != null && memory.lines.length >= lineBytes && memory.waiting.length >= waitingRows) {
-                Arrays.fill(memory.lines, 0, lineBytes, (byte) 0);
                 return memory;
             }
         }
-        return new Memory(new byte[lineBytes], new byte[markOf(lineBytes, 0)], new long[waitingRows]);
+        return new Memory(
+                new byte[lineBytes], new byte[markOf(lineBytes / IndexLayout.LINE_BYTES, 0)], new long[waitingRows]);
     }
 
     /** Each slot has a mark, which is one more byte of its hash. It spares reading most rows that only look alike. */
-    private static int markOf(int lineAt, int slot) {
-        return lineAt / (IndexLayout.LINE_BYTES / IndexLayout.MAX_SLOTS) + slot;
+    static int markOf(int line, int slot) {
+        return line * IndexLayout.MAX_SLOTS + slot;
     }
 
     /** Stops at a row whose group is full, and returns its number. */
@@ -129,6 +129,9 @@ final class IndexLines {
 
     /** A key's rows all take one way through this, which keeps them in order. */
     private void place(int group) {
+        if (!areLinesWritten) {
+            writeLines();
+        }
         load(group * GROUP_LINES, Math.min(layout.lines, (group + 1) * GROUP_LINES));
         doubts = 0;
         for (int distance = 0, left = counts[group]; left > 0; distance++) {
@@ -140,13 +143,22 @@ final class IndexLines {
         }
     }
 
+    private void writeLines() {
+        EmptyLines empty = new EmptyLines(layout);
+        for (int group = 0; group < counts.length; group++) {
+            counts[group] = empty.fill(
+                    group * GROUP_LINES, memory.waiting, group * groupRows, counts[group], memory.lines, memory.marks);
+        }
+        areLinesWritten = true;
+    }
+
     /** In order, which the processor reads ahead of. */
     private void load(int firstLine, int endLine) {
         int sum = 0;
         for (int at = firstLine * IndexLayout.LINE_BYTES;
                 at < endLine * IndexLayout.LINE_BYTES;
                 at += IndexLayout.LINE_BYTES) {
-            sum += memory.lines[at] + memory.marks[markOf(at, 0)];
+            sum += memory.lines[at] + memory.marks[markOf(at / IndexLayout.LINE_BYTES, 0)];
         }
         loaded += sum;
     }
@@ -181,7 +193,7 @@ final class IndexLines {
             } else {
                 layout.put(lines, at, slot, tag, row);
                 lines[at + FILLED] = (byte) (slot + 1);
-                marks[markOf(at, slot)] = layout.beyondEntry(row);
+                marks[markOf(at / IndexLayout.LINE_BYTES, slot)] = layout.beyondEntry(row);
             }
         }
         return left - from;
@@ -200,7 +212,7 @@ final class IndexLines {
             int at = line * IndexLayout.LINE_BYTES;
             for (int same = layout.matches(lines, at, hash); same != 0; same &= same - 1) {
                 int slot = Integer.numberOfTrailingZeros(same);
-                if (memory.marks[markOf(at, slot)] == layout.beyondEntry(row)
+                if (memory.marks[markOf(line, slot)] == layout.beyondEntry(row)
                         && repeats(layout.positionIn(lines, at, slot, hash), layout.positionOf(row))) {
                     duplicates.add(
                             line * layout.slots + slot,
@@ -211,7 +223,7 @@ final class IndexLines {
                 }
             }
             if (lines[at + FILLED] < layout.slots) {
-                memory.marks[markOf(at, lines[at + FILLED])] = layout.beyondEntry(row);
+                memory.marks[markOf(line, lines[at + FILLED])] = layout.beyondEntry(row);
                 layout.put(lines, at, lines[at + FILLED]++, tag, row);
                 return;
             }

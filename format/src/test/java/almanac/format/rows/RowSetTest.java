@@ -63,6 +63,17 @@ class RowSetTest {
         assertFinds(chunks, loaded);
     }
 
+    /** Such keys are hashed straight from their packed bits. */
+    @Property(seed = "1", tries = 40)
+    void shortNumbersAreFound(@ForAll long seed, @ForAll @IntRange(min = 1, max = 16) int digits) {
+        long[] keys = new SplittableRandom(seed)
+                .longs(6000, 0, Math.powExact(10L, digits))
+                .toArray();
+        var chunks = chunks(keys.length, 2000, row -> List.of(row == 5000 ? "odd" : Long.toString(keys[row]), "v"));
+
+        assertAgrees(chunks, new Loaded(chunks, seed, 0));
+    }
+
     /** As when the wrong column is taken for the key. Its stripe has all the rows. */
     @Example
     void oneKeyInEveryRowTakesOneSlot() {

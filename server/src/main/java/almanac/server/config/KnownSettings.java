@@ -92,7 +92,7 @@ public final class KnownSettings {
             new Setting(
                     "copy_threads",
                     number(1, 1024),
-                    "2 to 8, by the cores",
+                    "2 to 16, by the cores",
                     "A node's threads for fetching and indexing files."),
             new Setting(
                     "event_loops",
@@ -153,7 +153,7 @@ public final class KnownSettings {
             new Setting(
                     "store_sync_slice_mib",
                     number(1, 1024),
-                    "1",
+                    "2",
                     "How much of an upload goes to the disk at once. More speeds uploads up, and slows edits down."),
             new Setting(
                     "store_bulk_syncs",

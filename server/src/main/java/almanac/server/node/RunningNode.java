@@ -176,7 +176,13 @@ public final class RunningNode implements AutoCloseable {
                                         Runtime.getRuntime().maxMemory()
                                                 / HEAP_PER_COPY_THREAD
                                                 / (self.has(Role.BUILD) ? 2 : 1)),
-                                Math.clamp(cores * 3 / 4 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
+                                // A builder indexes a nightly file's previous one alone, while its sender waits.
+                                Math.clamp(
+                                        self.has(Role.SERVE)
+                                                ? Math.min(8, cores * 3 / 4 / Math.max(1, servingHere))
+                                                : cores / 2,
+                                        cluster.spansHosts() ? 4 : 2,
+                                        16))),
                 Trash.bytesPerSecond(cluster),
                 scheduler.troubles());
         ParallelRowParser parser = null;

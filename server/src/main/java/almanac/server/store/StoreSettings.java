@@ -27,7 +27,7 @@ record StoreSettings(
         return new StoreSettings(
                 cluster.setting("store_capacity_bytes", Long.MAX_VALUE),
                 (int) cluster.setting("store_log_file_bytes", 32 << 20),
-                cluster.setting("store_sync_slice_mib", 1) << 20,
+                cluster.setting("store_sync_slice_mib", 2) << 20,
                 (int) cluster.setting("store_bulk_syncs", Math.ceilDiv(2, neighbours)),
                 cluster.setting("store_scrub_mib_per_second", 16) << 20,
                 cluster.setting("store_scrub_pause_millis", 3_600_000),
