@@ -7,8 +7,10 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
+import almanac.engine.storage.RowFileWindows;
 import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
+import almanac.format.bytes.Address;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
 import almanac.format.cells.Keys;
@@ -18,6 +20,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.StoredRows;
 import almanac.format.keyed.Values;
 import almanac.format.rows.RowFile;
 import almanac.format.snapshot.FileLayer;
@@ -44,6 +47,7 @@ public final class Sameness {
     /** Most files that differ do so in these. */
     private static final int FIRST_ROWS = 64;
 
+    private static final int START_BYTES = 128 << 10;
     private static final int ROWS_AT_ONCE = 16_384;
 
     private final Node node;
@@ -84,7 +88,11 @@ public final class Sameness {
 
     private boolean isAllInTable() {
         List<Runnable> steps = new ArrayList<>();
-        file.rowSet().files().stream()
+        List<FileRef> rowFiles = file.rowSet().files();
+        if (rowFiles.size() > 1 && rowFiles.getFirst().address() instanceof Address.Stored) {
+            steps.add(() -> compareStart(rowFiles.getFirst()));
+        }
+        rowFiles.stream()
                 .sorted(Comparator.comparingLong(FileRef::length))
                 .forEach(rows -> steps.add(() -> compare(rows)));
         int bits = Slice.bitsFor(keyed, node.sizes().sliceBytes());
@@ -115,17 +123,35 @@ public final class Sameness {
     private void compare(FileRef rowFile) {
         node.workspace().run(name.tenant(), (long) rowFile.length() + rowFile.recordBytes(), () -> {
             byte[] packed = node.await(node.files().readOnce(rowFile, Lane.BULK));
-            Records at = node.compute(() -> {
-                Encoder all = new Encoder(rowFile.recordBytes());
-                RowFile.read(rowFile, packed, some -> {
-                    while (some.next()) {
-                        all.raw(some.array(), some.start(), some.end() - some.start());
-                    }
-                });
-                return Records.of(all);
-            });
-            inBatches(at::next, () -> new Sent(at.key(), at.value()), this::areInTableOrKeyed);
+            compare(each -> RowFile.read(rowFile, packed, each), rowFile.recordBytes());
         });
+    }
+
+    /** Fetching and unpacking a whole row file takes a fifth of a second. */
+    private void compareStart(FileRef rowFile) {
+        int bytes = Math.min(START_BYTES, rowFile.recordBytes());
+        node.workspace()
+                .run(
+                        name.tenant(),
+                        2L * bytes,
+                        () -> compare(
+                                RowFileWindows.open(node.scheduler(), node.files(), rowFile, Lane.BULK)
+                                        .at(0, bytes)
+                                        .rows(),
+                                bytes));
+    }
+
+    private void compare(StoredRows.Batches rows, int recordBytes) {
+        Records at = node.compute(() -> {
+            Encoder all = new Encoder(recordBytes);
+            rows.forEach(some -> {
+                while (some.next()) {
+                    all.raw(some.array(), some.start(), some.end() - some.start());
+                }
+            });
+            return Records.of(all);
+        });
+        inBatches(at::next, () -> new Sent(at.key(), at.value()), this::areInTableOrKeyed);
     }
 
     private record Sent(byte[] key, byte[] cells) {}
