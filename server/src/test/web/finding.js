@@ -87,6 +87,25 @@ export function finding() {
     assert.match(await line.innerText(), /1 row written: web-2.*admin/s);
   });
 
+  it("shows one row's changes with their authors, also where the history has been purged", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "lead" });
+    await cluster.call("POST", `${table}/purge`);
+    await colleagueSets("web-2", { tier: "tin" });
+    const headers = { Authorization: `Bearer ${cluster.adminToken}`, "Almanac-Actor": "%3Cb%3EAnn" };
+    await fetch(`${cluster.url}${table}/rows/web-1`, { method: "PATCH", headers, body: '{"tier":"iron"}' });
+    await visit(`#/tenants/acme/${name}/history`, writeToken);
+    await page.getByLabel("Key of a row").fill("web-1");
+    await press("Enter");
+    await see("The history has nothing earlier.");
+    const text = await page.getByRole("dialog").innerText();
+    assert.match(text, /saved.*tier: iron.*<b>Ann, with admin/s);
+    assert.doesNotMatch(text, /tin|lead/);
+    await button("Close").click();
+    await tab("Edits");
+    await page.getByRole("row", { name: /web-1.*<b>Ann, with admin/ }).waitFor();
+  });
+
   it("lists a dropped table, and leads to the history that restores it", async () => {
     await cluster.call("POST", `${table}/replace`, HOSTS);
     await cluster.call("DELETE", table);

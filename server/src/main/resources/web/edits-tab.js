@@ -16,7 +16,7 @@ import {
   whenLoaded,
 } from "./dom.js";
 import { editLines, keyHeading } from "./edit-lines.js";
-import { brief, cellOf, count } from "./format.js";
+import { authorOf, brief, cellOf, count } from "./format.js";
 import { choice } from "./forms.js";
 import { clearAll, clearOne, columnsOf, keepOne, listEdits } from "./held-edits.js";
 import { Paged } from "./latest.js";
@@ -51,12 +51,12 @@ export function editsTab(table, onlyClashes, left) {
         "aria-label": `${label} ${brief(edit.key)}`,
       });
     const buttons = mayEdit() && actions(action("Clear", askToClear), edit.clash && action("Keep", keep));
-    return editLines(table, shown, [stateOf(shown)], [`${edit.version}`, buttons]);
+    return editLines(table, shown, [stateOf(shown)], [`${edit.version}`, authorOf(edit), buttons]);
   };
 
   const list = (/** @type {HeldEdit[]} */ edits, /** @type {number} */ listedAt) => {
     if (edits.length === 0) return noEdits(onlyClashes);
-    const headings = ["State", keyHeading(table), "Column", "In the table", "In the last file", "Version", ""];
+    const headings = ["State", keyHeading(table), "Column", "In the table", "In the last file", "Version", "By", ""];
     return groupedTable(headings, ...edits.map((edit) => lines(edit, listedAt)));
   };
 

@@ -84,3 +84,7 @@ export function brief(text, most = SHOWN_CELL_CHARACTERS) {
   const start = text.length > most ? `${text.slice(0, most)}…` : text;
   return start.replace(/\r\n|[\r\n]/g, "↵");
 }
+
+/** The person, if the token named one, and the token. */
+export const authorOf = (/** @type {Authored} */ { actor, token_name: token }) =>
+  actor ? `${actor}, with ${token}` : (token ?? "");

@@ -4,10 +4,13 @@ import { hasCode, read } from "./api.js";
 import { inspect } from "./commit-report.js";
 import { actions, badge, button, element, emptyState, pager, plainTable, tableRow, whenLoaded } from "./dom.js";
 import { offerExport } from "./export.js";
-import { brief, count, time } from "./format.js";
+import { authorOf, brief, count, time } from "./format.js";
+import { form, input } from "./forms.js";
 import { Paged } from "./latest.js";
 import { restoreVersion, undoUpload } from "./restore.js";
+import { showRowHistory } from "./row-history.js";
 import { mayEdit, mayWrite } from "./session.js";
+import { state } from "./store.js";
 import { changesText } from "./upload-report.js";
 
 const COMMITS_PER_PAGE = 50;
@@ -44,6 +47,7 @@ const KINDS = {
 export function historyTab(table) {
   /** @type {Paged<Page>} */
   const pages = new Paged((cursor, earlier) => readHistory(table, cursor, earlier));
+  const asked = state({ key: "" });
   const reloadAfter = async (/** @type {Promise<boolean>} */ change) => (await change) && pages.restart();
 
   const line = (/** @type {Page["commits"][number]} */ commit, /** @type {Page} */ { newest, lastWhole }) => {
@@ -59,7 +63,7 @@ export function historyTab(table) {
       kind === "edit" && upload ? badge("upload as edits", "info") : badge(...KINDS[kind]),
       commit.summary,
       time(commit.time),
-      element("span", { title: commit.token }, commit.token_names.join(", ")),
+      element("span", { title: commit.token }, commit.actor ? authorOf(commit) : commit.token_names.join(", ")),
       actions(
         ["edit", "replace", "restore"].includes(kind) && action("Inspect", () => inspect(table, commit)),
         isReadable && action("Export", () => offerExport(table, version)),
@@ -100,6 +104,12 @@ export function historyTab(table) {
             }),
           pager(pages, ["Newer versions", "Older versions"]),
         ),
+      ),
+      form(
+        () => showRowHistory(table, asked.key),
+        "actions",
+        input(asked, "key", { "aria-label": "Key of a row", placeholder: "Key of a row", required: true }),
+        element("button", {}, "See who changed it"),
       ),
       whenLoaded(pages, ({ page }) =>
         plainTable(

@@ -93,7 +93,12 @@ interface FileChanges {
   removed?: number;
 }
 
-interface Commit extends FileChanges {
+interface Authored {
+  token_name?: string | null;
+  actor?: string | null;
+}
+
+interface Commit extends FileChanges, Authored {
   version: number;
   time: string;
   kind: "create" | "edit" | "expiry" | "replace" | "restore" | "drop" | "recover";
@@ -141,7 +146,7 @@ interface EditMark {
   version: number;
 }
 
-interface HeldEdit extends EditMark {
+interface HeldEdit extends EditMark, Authored {
   row: Row | null;
   file_row: Row | null;
 }

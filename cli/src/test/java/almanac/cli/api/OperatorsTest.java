@@ -104,7 +104,7 @@ class OperatorsTest extends ApiContract {
         job.delete(table + "/row?key=private").ok();
         job.post(table + "/replace", "sku,name,price\nprivate,1,1\nprivate,2,2\n")
                 .fails(400, "duplicate_key");
-        admin.patch(table, "{'copies':1}").ok();
+        job.patch(table, "{'copies':2}").ok();
         job.delete(table).ok();
         job.delete(tenant).fails(403, "forbidden");
 
@@ -126,7 +126,7 @@ class OperatorsTest extends ApiContract {
         assertThat(lines)
                 .anyMatch(line -> line.path("version").asLong(0) == version
                         && line.required("token_name").asString().equals("nightly \"job\""))
-                .anyMatch(line -> line.at("/settings/copies").asInt(0) == 1);
+                .anyMatch(line -> line.at("/settings/copies").asInt(0) == 2);
         assertThat(lines.toString()).doesNotContain(job.token(), "private");
     }
 

@@ -113,7 +113,19 @@ final class SmallCluster {
     CompletableFuture<Reply> send(String node, Request request) {
         return client.sendAsync(request.to(nodes.config().node(node).url()), HttpResponse.BodyHandlers.ofInputStream())
                 .thenApplyAsync(SmallCluster::read, Thread::startVirtualThread)
+                .thenCompose(reply -> explained(node, request, reply))
                 .orTimeout(STALL.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    /** A refusal of a HEAD has no body, so it is judged by its own status and the words that a GET has. */
+    private CompletableFuture<Reply> explained(String node, Request request, Reply reply) {
+        if (!request.operation().method().equals("HEAD") || !reply.failed()) {
+            return CompletableFuture.completedFuture(reply);
+        }
+        Operation head = request.operation();
+        Operation get = new Operation(head.id(), "GET", head.path(), head.parameters(), head.description());
+        return send(node, new Request(get, request.token(), request.values(), request.body()))
+                .thenApply(told -> new Reply(reply.status(), told.text()));
     }
 
     /** Starts those that have died again, so that one finding doesn't hide the next. */

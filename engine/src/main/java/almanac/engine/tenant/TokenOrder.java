@@ -3,6 +3,7 @@ package almanac.engine.tenant;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.tenant.Grant.Access;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +38,19 @@ public record TokenOrder(
         if (seconds != null && (seconds < 1 || seconds > MAX_SECONDS)) {
             throw ErrorCode.INVALID_REQUEST.because("expires_in is from 1 to " + MAX_SECONDS + " seconds.");
         }
-        if (tables != null) {
-            if (tenant == null || access == Access.MANAGE) {
-                throw ErrorCode.INVALID_REQUEST.because(
-                        "Only a tenant's read, edit or write token can be for some tables. Leave tables out.");
-            }
-            if (tables.isEmpty() || tables.size() > MAX_TABLES) {
-                throw ErrorCode.INVALID_REQUEST.because(
-                        "Name 1 to " + MAX_TABLES + " tables, or leave tables out for all of them.");
-            }
-            tables.forEach(table -> TableName.check("table", table));
+        if (tables != null && (tenant == null || access == Access.MANAGE)) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "Only a tenant's read, edit or write token can be for some tables. Leave tables out.");
         }
+    }
+
+    public static Set<String> tablesOf(List<String> names) {
+        if (names.isEmpty() || names.size() > MAX_TABLES) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "Name 1 to " + MAX_TABLES + " tables, or leave tables out for all of them.");
+        }
+        names.forEach(name -> TableName.check("table", name));
+        return Set.copyOf(names);
     }
 
     /** It ends no later than its maker's token. */

@@ -116,7 +116,7 @@ final class AccessRoutes {
             random.nextBytes(bytes);
             String key = exchange.caller().idempotencyKey();
             String salt = HexFormat.of().formatHex(bytes);
-            Set<String> tables = body.get("tables") == null ? null : Set.copyOf(body.texts("tables"));
+            Set<String> tables = body.get("tables") == null ? null : TokenOrder.tablesOf(body.texts("tables"));
             TokenOrder order = new TokenOrder(tenant, access, body.text("name"), tables, body.number("expires_in"));
             return scanning(exchange, () -> tokensOf(tenant).issue(exchange.grant(), order, key, salt), Reply::json);
         });
