@@ -26,6 +26,9 @@ final class TenantRowCache implements RowCache {
     /** A tenant's rows go once it has asked for none in so many calls of {@link #divide}. */
     private static final int IDLE_ROUNDS = 240;
 
+    /** Each round forgets one part in so many of the hits. */
+    private static final int REMEMBERED_ROUNDS = 40;
+
     private static final Share NO_ROOM = new Share() {
         @Override
         public byte @Nullable [] get(long file, byte[] key) {
@@ -56,14 +59,21 @@ final class TenantRowCache implements RowCache {
                 .build();
         final Policy.Eviction<Key, byte[]> size = rows.policy().eviction().orElseThrow();
 
-        /** Both as of the last round. */
+        /** Of the rows that were found lately. Any thread adds to it without a lock, so it is rough. */
+        long hitBytes;
+
+        /** These three as of the last round. */
         long usedBytes;
+
+        long wantedBytes;
 
         int idleRounds;
 
         @Override
         public byte @Nullable [] get(long file, byte[] key) {
-            return rows.getIfPresent(new Key(file, key));
+            byte[] value = rows.getIfPresent(new Key(file, key));
+            hitBytes += value == null ? 0 : ENTRY_BYTES + key.length + value.length;
+            return value;
         }
 
         @Override
@@ -100,17 +110,21 @@ final class TenantRowCache implements RowCache {
         return bytes;
     }
 
-    /** Lets each share double, as far as the others' equal claims allow. One thread at a time. */
+    /** Lets each share that is of use double, as far as the others' equal claims allow. One that only a scan fills stays small. One thread at a time. */
     void divide() {
         // When there is no room for more tenants, the quiet ones make way sooner.
         int mostIdle = shares.size() < mostBytes / 4 / LEAST_SHARE_BYTES ? IDLE_ROUNDS : IDLE_ROUNDS / 60;
         shares.values().removeIf(share -> share.idleRounds++ > mostIdle);
         List<Own> all = new ArrayList<>(shares.values());
-        all.forEach(share -> share.usedBytes = share.size.weightedSize().orElseThrow());
-        all.sort(Comparator.comparingLong(share -> share.usedBytes));
+        for (Own share : all) {
+            share.usedBytes = share.size.weightedSize().orElseThrow();
+            share.wantedBytes = 2 * Math.min(share.usedBytes, share.hitBytes);
+            share.hitBytes -= Math.ceilDiv(share.hitBytes, REMEMBERED_ROUNDS);
+        }
+        all.sort(Comparator.comparingLong(share -> share.wantedBytes));
         long left = mostBytes * 3 / 4;
         for (int index = 0; index < all.size(); index++) {
-            long more = Math.min(2 * all.get(index).usedBytes, left / (all.size() - index));
+            long more = Math.min(all.get(index).wantedBytes, left / (all.size() - index));
             all.get(index).size.setMaximum(LEAST_SHARE_BYTES + more);
             left -= more;
         }

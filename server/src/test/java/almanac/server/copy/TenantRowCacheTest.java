@@ -24,6 +24,18 @@ class TenantRowCacheTest {
     }
 
     @Test
+    void tenantsThatOnlyScanLeaveTheRoomToOneThatRepeatsItself() {
+        for (int round = 0; round < 30; round++) {
+            for (int tenant = 0; tenant < 20; tenant++) {
+                read("scanner" + tenant, 1000 * round, 1000);
+            }
+            read("acme", 0, 10_000);
+            cache.divide();
+        }
+        assertThat(read("acme", 0, 10_000)).isGreaterThan(9000);
+    }
+
+    @Test
     void scanLeavesItsOwnTenantsBusyRows() {
         for (int round = 0; round < 20; round++) {
             IntStream.range(0, 3).forEach(_ -> read("acme", 0, 2000));
