@@ -72,7 +72,7 @@ public final class Cleaner {
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
-    /** What was seen beside a window. The erasures were recorded before the listings. */
+    /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due. */
     private record Look(
             Map<Long, List<Listed>> packs,
             boolean hasAllPacks,
@@ -108,6 +108,7 @@ public final class Cleaner {
     }
 
     public void start() {
+        node.catalog().onChange(key -> marks.due.note(key));
         Tasks.repeat(node.scheduler(), "clean", node.settings().cleaningMillis(), () -> {
             if (isOnDuty()) {
                 round();
@@ -178,7 +179,7 @@ public final class Cleaner {
         Horizon horizon = Horizon.of(catalog);
         Set<Long> open = openOwners();
         List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
-        List<Versioned<Pointer>> pointers = catalog.list(Pointer.FAMILY, "");
+        List<Versioned<Pointer>> pointers = marks.due.read();
         List<Versioned<Erasure>> erasures = catalog.list(Erasure.FAMILY, "");
         boolean onHold = !catalog.list(Hold.FAMILY, "").isEmpty();
         List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
@@ -231,7 +232,7 @@ public final class Cleaner {
                 recorded.stream().filter(erasure -> !erasure.get().isDone()).toList(),
                 isClean ? wasNotSpared : _ -> false);
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
-        return new Look(packs, hasAllPacks, segments, horizon, open, pointers, recorded, onHold);
+        return new Look(packs, hasAllPacks, segments, horizon, open, pointers.stream().filter(pointer -> pointer.value() != null).toList(), recorded, onHold);
     }
 
     /** What is done once a round, however many windows it had. {@link Strays} tells time by that. */
@@ -365,7 +366,7 @@ public final class Cleaner {
 
     /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
     private void relocate(long claimsBefore) {
-        List<TableName> tables = marks.needing(claimsBefore);
+        List<TableName> tables = node.compute(() -> marks.needing(claimsBefore));
         long deadline = node.nowMillis() + node.settings().cleaningMillis();
         Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
             if (node.nowMillis() < deadline) {

@@ -1,5 +1,7 @@
 package almanac.engine.clean;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Collection;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Pointer;
@@ -93,16 +95,24 @@ final class Marks {
     private final Node node;
     private final Map<String, Reach> tables = new ConcurrentHashMap<>();
 
+    final DueTables due;
+
     Marks(Node node) {
         this.node = node;
+        this.due = new DueTables(node.catalog());
     }
 
-    /** Tables and pins that were all read from the mirror at one revision. */
+    /** The tables that are {@link #due}, and the pins, all read from the mirror at one revision. */
     Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, Horizon horizon) {
         Troubles troubles = node.scheduler().troubles();
         Map<FileRef, Long> unreadable = new HashMap<>();
         Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = pointers.get(index);
+            if (pointer.value() == null) {
+                tables.remove(pointer.name());
+                due.settle(pointer.name());
+                return;
+            }
             FileRef snapshot = pointer.get().snapshot();
             Reach known = tables.get(pointer.name());
             if ((known == null || !known.snapshot().equals(snapshot) || !known.isWhole())
@@ -112,19 +122,17 @@ final class Marks {
                             () -> tables.put(pointer.name(), reach(snapshot, table -> kept(table, known, horizon))))) {
                 tables.remove(pointer.name());
                 unreadable.put(snapshot, pointer.generation());
+            } else if (requireNonNull(tables.get(pointer.name())).isWhole() && !mayBecomeVacant(pointer.get())) {
+                due.settle(pointer.name());
             }
         });
-        if (tables.size() + unreadable.size() > pointers.size()) {
-            tables.keySet().retainAll(pointers.stream().map(Versioned::name).collect(Collectors.toSet()));
-        }
         List<Reach> pinned = new ArrayList<>();
         for (FileRef pin : pins) {
             if (!troubles.attempt(READ, "a pinned version", () -> addPinned(pin, pinned))) {
                 unreadable.put(pin, PIN);
             }
         }
-        List<Reach> current = List.copyOf(tables.values());
-        return node.compute(() -> live(current, pinned, unreadable, horizon));
+        return node.compute(() -> live(tables.values(), pinned, unreadable, horizon));
     }
 
     private void addPinned(FileRef pin, List<Reach> reaches) {
@@ -135,7 +143,7 @@ final class Marks {
         }
     }
 
-    private static Live live(List<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
+    private static Live live(Collection<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
         Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
         current.forEach(reach -> add(reach, horizon, live));
         if (!unreadable.isEmpty()) {
@@ -148,8 +156,13 @@ final class Marks {
     }
 
     private static void add(Reach reach, Horizon horizon, Live live) {
-        Arrays.stream(reach.owners()).forEach(live.owners()::add);
+        for (long owner : reach.owners()) {
+ live.owners().add(owner);
+}
         live.dataFiles().addAll(reach.dataFiles());
+        if (reach.kept().isEmpty() && reach.past().isEmpty()) {
+            return;
+        }
         Set<Long> keptEnds = new HashSet<>();
         for (KeptReach kept : reach.kept()) {
             if (kept.version().endRevision() >= horizon.undo().expiredBefore()) {
@@ -183,6 +196,11 @@ final class Marks {
                 && reach.newestOutcome() < horizon.outcomes().expiredBefore()
                 && (pointer.get().version() == 0
                         || reach.committed() < horizon.history().expiredBefore());
+    }
+
+    /** Time alone changes what is to be done about such a name. */
+    private static boolean mayBecomeVacant(Pointer pointer) {
+        return pointer.version() == 0 || (!pointer.exists() && !(pointer.snapshot().address() instanceof Address.Inline));
     }
 
     /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
