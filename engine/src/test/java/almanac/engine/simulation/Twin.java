@@ -113,7 +113,7 @@ final class Twin {
         cluster.within(
                 PATIENCE_MILLIS,
                 "all nodes know the time",
-                () -> sharedMillis() > 0 && cluster.machines.stream().allMatch(machine -> machine.engine.isReady()));
+                () -> sharedMillis() > 0 && cluster.machines.stream().allMatch(this::knowsTheTime));
         long untilMillis = sharedMillis() + hours * HOUR_MILLIS;
         cluster.machines.forEach(machine -> machine.life.pause(hours * HOUR_MILLIS));
         cluster.outside.sleep(hours * HOUR_MILLIS);
@@ -124,6 +124,11 @@ final class Twin {
                 "all nodes know what has expired",
                 () -> cluster.machines.stream()
                         .allMatch(machine -> machine.engine.node().catalog().revision() >= seen));
+    }
+
+    /** A node that hears of the horizon's last move only after its pause doesn't count the pause, and may then set the time. */
+    private boolean knowsTheTime(Machine machine) {
+        return machine.engine.isReady() && Horizon.of(machine.engine.node().catalog()).elapsedMillis() == sharedMillis();
     }
 
     private long sharedMillis() {
