@@ -232,7 +232,15 @@ public final class Cleaner {
                 recorded.stream().filter(erasure -> !erasure.get().isDone()).toList(),
                 isClean ? wasNotSpared : _ -> false);
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
-        return new Look(packs, hasAllPacks, segments, horizon, open, pointers.stream().filter(pointer -> pointer.value() != null).toList(), recorded, onHold);
+        return new Look(
+                packs,
+                hasAllPacks,
+                segments,
+                horizon,
+                open,
+                pointers.stream().filter(pointer -> pointer.value() != null).toList(),
+                recorded,
+                onHold);
     }
 
     /** What is done once a round, however many windows it had. {@link Strays} tells time by that. */

@@ -38,7 +38,9 @@ final class DueTables {
         changed.addAll(unsettled);
         unsettled = changed;
         changed = new LinkedHashSet<>();
-        return unsettled.stream().map(name -> catalog.read(Pointer.FAMILY, name)).toList();
+        return unsettled.stream()
+                .map(name -> catalog.read(Pointer.FAMILY, name))
+                .toList();
     }
 
     /** Says that the pointer which was read last needs no further look. */

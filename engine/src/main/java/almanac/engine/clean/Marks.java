@@ -1,7 +1,7 @@
 package almanac.engine.clean;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Collection;
+
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Pointer;
@@ -22,7 +22,7 @@ import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
@@ -143,7 +142,8 @@ final class Marks {
         }
     }
 
-    private static Live live(Collection<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
+    private static Live live(
+            Collection<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
         Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
         current.forEach(reach -> add(reach, horizon, live));
         if (!unreadable.isEmpty()) {
@@ -157,8 +157,8 @@ final class Marks {
 
     private static void add(Reach reach, Horizon horizon, Live live) {
         for (long owner : reach.owners()) {
- live.owners().add(owner);
-}
+            live.owners().add(owner);
+        }
         live.dataFiles().addAll(reach.dataFiles());
         if (reach.kept().isEmpty() && reach.past().isEmpty()) {
             return;
@@ -200,7 +200,8 @@ final class Marks {
 
     /** Time alone changes what is to be done about such a name. */
     private static boolean mayBecomeVacant(Pointer pointer) {
-        return pointer.version() == 0 || (!pointer.exists() && !(pointer.snapshot().address() instanceof Address.Inline));
+        return pointer.version() == 0
+                || (!pointer.exists() && !(pointer.snapshot().address() instanceof Address.Inline));
     }
 
     /** The tables that still need the packs of claims before this one, those that pin the oldest first. */

@@ -128,7 +128,8 @@ final class Twin {
 
     /** A node that hears of the horizon's last move only after its pause doesn't count the pause, and may then set the time. */
     private boolean knowsTheTime(Machine machine) {
-        return machine.engine.isReady() && Horizon.of(machine.engine.node().catalog()).elapsedMillis() == sharedMillis();
+        return machine.engine.isReady()
+                && Horizon.of(machine.engine.node().catalog()).elapsedMillis() == sharedMillis();
     }
 
     private long sharedMillis() {

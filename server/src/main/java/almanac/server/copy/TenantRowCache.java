@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A Caffeine cache, which admits by frequency, for each tenant. They get equal shares, and what one leaves goes to the others. */
@@ -51,6 +52,8 @@ final class TenantRowCache implements RowCache {
         }
     }
 
+    private record Claim(Own share, long bytes) {}
+
     private static final class Own implements Share {
         final Cache<Key, byte[]> rows = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -65,7 +68,7 @@ final class TenantRowCache implements RowCache {
         /** These three as of the last round. */
         long usedBytes;
 
-        long wantedBytes;
+        long grantedBytes;
 
         int idleRounds;
 
@@ -110,7 +113,7 @@ final class TenantRowCache implements RowCache {
         return bytes;
     }
 
-    /** Lets each share that is of use double, as far as the others' equal claims allow. One that only a scan fills stays small. One thread at a time. */
+    /** Lets each share double, as far as the others' equal claims allow. Those that only a scan fills get what is left. One thread at a time. */
     void divide() {
         // When there is no room for more tenants, the quiet ones make way sooner.
         int mostIdle = shares.size() < mostBytes / 4 / LEAST_SHARE_BYTES ? IDLE_ROUNDS : IDLE_ROUNDS / 60;
@@ -118,16 +121,27 @@ final class TenantRowCache implements RowCache {
         List<Own> all = new ArrayList<>(shares.values());
         for (Own share : all) {
             share.usedBytes = share.size.weightedSize().orElseThrow();
-            share.wantedBytes = 2 * Math.min(share.usedBytes, share.hitBytes);
+            share.grantedBytes = 0;
             share.hitBytes -= Math.ceilDiv(share.hitBytes, REMEMBERED_ROUNDS);
         }
-        all.sort(Comparator.comparingLong(share -> share.wantedBytes));
-        long left = mostBytes * 3 / 4;
-        for (int index = 0; index < all.size(); index++) {
-            long more = Math.min(all.get(index).wantedBytes, left / (all.size() - index));
-            all.get(index).size.setMaximum(LEAST_SHARE_BYTES + more);
+        long left = grant(all, mostBytes * 3 / 4, share -> 2 * Math.min(share.usedBytes, share.hitBytes));
+        grant(all, left, share -> 2 * share.usedBytes - share.grantedBytes);
+        all.forEach(share -> share.size.setMaximum(LEAST_SHARE_BYTES + share.grantedBytes));
+        bytes = all.stream().mapToLong(share -> share.usedBytes).sum();
+    }
+
+    /** Divides bytes equally, giving none more than it wants. Returns what is left. */
+    private static long grant(List<Own> all, long bytes, ToLongFunction<Own> wanted) {
+        List<Claim> claims = all.stream()
+                .map(share -> new Claim(share, wanted.applyAsLong(share)))
+                .sorted(Comparator.comparingLong(Claim::bytes))
+                .toList();
+        long left = bytes;
+        for (int index = 0; index < claims.size(); index++) {
+            long more = Math.min(claims.get(index).bytes(), left / (claims.size() - index));
+            claims.get(index).share().grantedBytes += more;
             left -= more;
         }
-        bytes = all.stream().mapToLong(share -> share.usedBytes).sum();
+        return left;
     }
 }

@@ -3,6 +3,7 @@ package almanac.server.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,11 +26,12 @@ class TenantRowCacheTest {
 
     @Test
     void tenantsThatOnlyScanLeaveTheRoomToOneThatRepeatsItself() {
+        Random random = new Random(1);
         for (int round = 0; round < 30; round++) {
             for (int tenant = 0; tenant < 20; tenant++) {
                 read("scanner" + tenant, 1000 * round, 1000);
             }
-            read("acme", 0, 10_000);
+            random.ints(10_000, 0, 10_000).forEach(row -> read("acme", row, 1));
             cache.divide();
         }
         assertThat(read("acme", 0, 10_000)).isGreaterThan(9000);
