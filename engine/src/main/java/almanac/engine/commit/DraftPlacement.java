@@ -1,4 +1,5 @@
 package almanac.engine.commit;
+import java.util.Set;
 
 import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
@@ -23,7 +24,13 @@ record DraftPlacement(Node node, Draft draft) {
         change(placement -> showing(renamed(placement, renames), shards));
     }
 
-    private static Placement renamed(Placement was, List<Rename> renames) {
+    /** Those that have rules, or had them when the table was dropped. */
+Set<String> ruledColumns() {
+Placement settings = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0 ? Placement.FAMILY.decoder().apply(had) : settings();
+return settings.policy().effectiveRules().byColumn().keySet();
+}
+
+private static Placement renamed(Placement was, List<Rename> renames) {
         ColumnRules rules = was.policy().rules();
         return rules == null
                 ? was
@@ -39,8 +46,7 @@ record DraftPlacement(Node node, Draft draft) {
     }
 
     /** Gives a dropped table the settings back that it had. */
-    void bringBack(Base.Dropped dropped, int shards) {
-        Placement had = Placement.FAMILY.decoder().apply(dropped.settings());
+    void bringBack(Base.Dropped dropped, int shards, List<Rename> renames) { Placement had = renamed(Placement.FAMILY.decoder().apply(dropped.settings()), renames);
         Versioned<Placement> record = record();
         Placement held = had.heldAs(node.placement(draft.name()).allShardings());
         draft.transaction().replace(record, showing(placed(held), shards));

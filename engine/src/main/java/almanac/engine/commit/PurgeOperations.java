@@ -1,4 +1,5 @@
 package almanac.engine.commit;
+import almanac.format.snapshot.ColumnHistory;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
@@ -112,7 +113,7 @@ public final class PurgeOperations {
                 content,
                 orders,
                 was.version(),
-                old.lineage().purged(was.version()).with(draft.table().deliveries()));
+                old.lineage().purged(was.version()).with(draft.table().deliveries()).with(ColumnHistory.NONE));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         new DraftPlacement(node, draft).showRewritten(old, base);
         draft.set(new Table(snapshot, base));

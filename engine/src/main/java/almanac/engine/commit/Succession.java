@@ -1,4 +1,5 @@
 package almanac.engine.commit;
+import almanac.format.cells.Rename;
 
 import almanac.engine.catalog.Horizon;
 import almanac.engine.history.History;
@@ -19,9 +20,11 @@ import java.util.stream.Stream;
 
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
-    Base baseWith(Base.Live content) {
-        return next(content).with(deliveries());
-    }
+    /** {@code renames} are those that the table's rules follow. */
+Base baseWith(Base.Live content, List<Rename> renames) {
+Base next = next(content).with(deliveries());
+return next.with(next.lineage().with(next.lineage().columns().renamed(renames)));
+}
 
     private Deliveries deliveries() {
         Table table = work.table();

@@ -1,4 +1,5 @@
 package almanac.engine.commit;
+import almanac.format.cells.Rename;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Deadlines;
@@ -327,6 +328,9 @@ final class UploadOperations {
         Replacement replacement = work.replacement();
         Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
+List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
+? table.lineage().columns().backTo(content.schema(), placement.ruledColumns())
+: replacement.renames();
         draft.replace(
                 restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
@@ -336,15 +340,15 @@ final class UploadOperations {
                         .baseWith(
                                 restores
                                         ? content
-                                        : content.uploadedAt(node.scheduler().wallMillis())),
+                                        : content.uploadedAt(node.scheduler().wallMillis()), renames),
                 rebased.editsOver(table, replacement));
         if (restores) {
             draft.changeDeadlines(Deadlines::restored);
         }
         if (restores && table.base().content() instanceof Base.Dropped dropped && dropped.settings().length > 0) {
-            placement.bringBack(dropped, content.file().shards());
+            placement.bringBack(dropped, content.file().shards(), renames);
         } else {
-            placement.showFile(content.file().shards(), replacement.renames());
+            placement.showFile(content.file().shards(), renames);
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), work, null);
         return result.end(Upload.State.COMMITTED, rebased, digest);

@@ -174,7 +174,7 @@ public record Base(
                 Live.empty(columns),
                 past,
                 oldestFrom(atVersion),
-                lineage.began(tenureAt(atVersion)).with(Deliveries.NONE));
+                lineage.began(tenureAt(atVersion)).with(Deliveries.NONE).with(ColumnHistory.NONE));
     }
 
     /**

@@ -25,7 +25,7 @@ public record Lineage(
         Tenure tenure,
         Trail trail,
         List<Kept> kept,
-        Deliveries deliveries) {
+        Deliveries deliveries, ColumnHistory columns) {
     /** Of a base that tells nothing of it. No upload from before that base can be committed onto it. */
     static Lineage unknown(long version, long replacedAt, Base.Content content) {
         List<Rename> renames = content instanceof Base.Live live ? live.renames() : List.of();
@@ -37,13 +37,13 @@ public record Lineage(
                 Tenure.at(version, renames, 0),
                 new Trail(List.of(), 0, 0),
                 List.of(),
-                Deliveries.NONE);
+                Deliveries.NONE, ColumnHistory.NONE);
     }
 
     /** After the making of a table. */
     public Lineage began(Tenure next) {
         return new Lineage(
-                restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept, deliveries);
+                restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept, deliveries, columns);
     }
 
     /** After a replace that is no repeat. */
@@ -53,13 +53,13 @@ public record Lineage(
 
     /** After a restore, an undo or a drop. */
     public Lineage restored(Tenure next) {
-        return new Lineage(next.version(), next.version(), purges, purgedAt, tenure, trail, kept, deliveries)
+        return new Lineage(next.version(), next.version(), purges, purgedAt, tenure, trail, kept, deliveries, columns)
                 .began(next);
     }
 
     public Lineage repeated(long version, List<Run> traces) {
         return new Lineage(
-                restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept, deliveries);
+                restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept, deliveries, columns);
     }
 
     public Lineage merged(long version, List<Run> traces) {
@@ -68,7 +68,7 @@ public record Lineage(
 
     public Lineage purged(long version) {
         return new Lineage(
-                restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of(), deliveries);
+                restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of(), deliveries, columns);
     }
 
     /** Those that ended at a revision or later. */
@@ -77,15 +77,18 @@ public record Lineage(
     }
 
     public Lineage keeping(List<Kept> versions) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions, deliveries);
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions, deliveries, columns);
     }
 
     public Lineage with(Deliveries next) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next);
-    }
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next, columns); }
+
+public Lineage with(ColumnHistory next) {
+return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, deliveries, next);
+}
 
     Lineage with(Trail next) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept, deliveries);
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept, deliveries, columns);
     }
 
     Lineage move(UnaryOperator<FileRef> move) {
@@ -97,6 +100,7 @@ public record Lineage(
         tenure.encode(out.number(restoredAt).number(wholeAt).number(purges).number(purgedAt));
         trail.encode(out);
         deliveries.encode(out.list(kept, Kept::encode));
+columns.encode(out);
     }
 
     static Lineage decode(Decoder in) {
@@ -108,6 +112,6 @@ public record Lineage(
                 Tenure.decode(in),
                 Trail.decode(in),
                 in.list(Kept::decode),
-                Deliveries.decode(in));
+                Deliveries.decode(in), ColumnHistory.decode(in));
     }
 }
