@@ -33,6 +33,7 @@ const KINDS = {
   create: ["created", "good"],
   edit: ["edit", "plain"],
   expiry: ["expired", "plain"],
+  columns: ["columns added", "info"],
   replace: ["upload", "info"],
   restore: ["restore", "warn"],
   recover: ["recover", "warn"],

@@ -101,7 +101,7 @@ interface Authored {
 interface Commit extends FileChanges, Authored {
   version: number;
   time: string;
-  kind: "create" | "edit" | "expiry" | "replace" | "restore" | "drop" | "recover";
+  kind: "create" | "edit" | "expiry" | "columns" | "replace" | "restore" | "drop" | "recover";
   token: string;
   token_names: string[];
   inserts: number;

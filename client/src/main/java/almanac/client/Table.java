@@ -113,7 +113,16 @@ public final class Table {
         return transport.json(options.applyTo(Call.write("PATCH", path).json(settings)), "copies");
     }
 
-    public Commit drop() {
+    /** Adds columns whose cells are empty. It takes about as long as an upload of the table. Files that are sent later must have them. */
+public Commit addColumns(List<String> columns) {
+return addColumns(columns, WriteOptions.DEFAULT);
+}
+
+public Commit addColumns(List<String> columns, WriteOptions options) {
+return commit(options.applyTo(Call.write("POST", path + "/columns").json(Map.of("add", columns)).lengthy()));
+}
+
+public Commit drop() {
         return drop(WriteOptions.DEFAULT);
     }
 

@@ -113,7 +113,8 @@ public final class Tables {
     }
 
     public long create(TableName name, Caller caller, KeyChoice key, List<String> columns) {
-        Schema schema = schemaOf(key, columns);
+        KeyChoice.checkColumns(columns);
+Schema schema = key.schemaOf(columns, null);
         Request request = Request.of(caller, new Content("create", schema));
         new KeyedWrites(node, writes::send).checkUnlessRetried(name, request, () -> quotas.admitTable(name));
         return writes.commit(name, new Operation.CreateTable(request, schema));
@@ -332,22 +333,4 @@ public final class Tables {
                         .rows());
     }
 
-    private static Schema schemaOf(KeyChoice key, List<String> columns) {
-        if (columns.size() > Limits.COLUMNS) {
-            throw ErrorCode.TOO_LARGE.because("A table has at most " + Limits.COLUMNS + " columns.");
-        }
-        Set<String> seen = new HashSet<>();
-        for (String column : columns) {
-            if (column.isEmpty()
-                    || !column.equals(column.strip())
-                    || column.getBytes(UTF_8).length > Limits.COLUMN_NAME_BYTES) {
-                throw ErrorCode.INVALID_REQUEST.because(
-                        "A column's name has 1 to " + Limits.COLUMN_NAME_BYTES + " bytes, and no spaces around it.");
-            }
-            if (!seen.add(Schema.fold(column))) {
-                throw ErrorCode.INVALID_REQUEST.because("The column " + Problem.quote(column) + " is named twice.");
-            }
-        }
-        return key.schemaOf(columns, null);
-    }
 }

@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
         description = "Make, set up, drop or purge a table.",
         subcommands = {
             TableCommands.Create.class,
-            TableCommands.Configure.class,
+            TableCommands.Configure.class, TableCommands.AddColumns.class,
             TableCommands.Drop.class,
             TableCommands.Purge.class
         },
@@ -189,7 +189,21 @@ public final class TableCommands {
         }
     }
 
-    @Command(
+    @Command(name = "add-columns", description = {"Add empty columns.", "Files that are uploaded later must have them."}, footer = "  almanac table add-columns acme/prices owner")
+static final class AddColumns extends TableCommand {
+@Parameters(index = "1..*", arity = "1..*", paramLabel = "COLUMN", description = "The new columns.")
+List<String> columns = List.of();
+
+@Mixin
+IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+@Override
+protected Exit run(Table table) {
+return saved("Added", table.addColumns(columns, idempotencyKey.options()));
+}
+}
+
+@Command(
             name = "drop",
             description = {"Drop a table.", "`restore` brings it back for as long as its history lasts."},
             footer = "  almanac table drop acme/prices")

@@ -1,4 +1,8 @@
 package almanac.engine.build;
+import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.function.BiConsumer;
+import almanac.format.keyed.Value;
 
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
@@ -78,6 +82,22 @@ public final class Compactor {
 
     /** Merges the layers of some runs into one run. */
     public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
+return merge(node, layers, hash, objects, slice -> {
+Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+return (cursor, records) -> records.addAll(cursor, keep);
+});
+}
+
+/** The same, with each value changed. */
+public static Run map(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, UnaryOperator<Value> change) {
+return merge(node, layers, hash, objects, _ -> (cursor, records) -> {
+while (cursor.next()) {
+records.add(cursor.key(), change.apply(cursor.value()));
+}
+});
+}
+
+private static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copiers) {
         long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
@@ -89,9 +109,12 @@ public final class Compactor {
             node.workspace().run(owner, COPIES * (bytes >> partitionBits), isSmall, () -> {
                 RunBuffer records = new RunBuffer();
                 for (Slice slice : partition.split(bits)) {
-                    Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
-                    MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
-                    node.compute(() -> records.addAll(cursor, keep));
+                    BiConsumer<MergeCursor, RunBuffer> copy = copiers.apply(slice);
+MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+node.compute(() -> {
+copy.accept(cursor, records);
+return true;
+});
                 }
                 output.add(partition.index(), records);
             });

@@ -113,7 +113,7 @@ public final class PurgeOperations {
                 content,
                 orders,
                 was.version(),
-                old.lineage().purged(was.version()).with(draft.table().deliveries()).with(ColumnHistory.NONE));
+                old.lineage().purged(was.version()).with(draft.table().deliveries()).with(draft.table().exists() ? old.lineage().columns() : ColumnHistory.NONE));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         new DraftPlacement(node, draft).showRewritten(old, base);
         draft.set(new Table(snapshot, base));

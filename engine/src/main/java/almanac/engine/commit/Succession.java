@@ -48,8 +48,12 @@ return next.with(next.lineage().with(next.lineage().columns().renamed(renames)))
         if (merged != null && !table.exists()) {
             return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
         }
-        if (merged != null || work.isRepeat()) {
-            long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+        long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+if (upload.kind() == Upload.Kind.COLUMNS) {
+int count = content.schema().cellCount() - table.schema().cellCount();
+return table.base().carryOn(version, draft.revision(), content, expiredBefore).with(was.with(was.columns().widened(content.schema(), count, version)));
+}
+if (merged != null || work.isRepeat()) {
             return table.base()
                     .carryOn(version, draft.revision(), content, expiredBefore)
                     .with(merged != null ? was.merged(version, traces) : was.repeated(version, traces));

@@ -102,8 +102,7 @@ final class UploadOperations {
         } catch (AlmanacException refusal) {
             return draft.turnAway(refusal);
         }
-        long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
-                ? cutShort.base()
+        long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort && asked.kind() != Upload.Kind.COLUMNS ? cutShort.base()
                 : table.version();
         Upload upload = opened(asked, base);
         if (upload.resumable() && !upload.checks().mayOpen(table, history)) {
@@ -224,7 +223,10 @@ final class UploadOperations {
     private Outcome rebaseAndReplace(Operation.CommitUpload commit) {
         Upload upload = commit.upload();
         Prepared work;
-        try {
+        if (table.widenedAt() > commit.rebased().through()) {
+return new Outcome.Behind();
+}
+try {
             check(upload, commit.replacement());
             Prepared sent = asSent(commit);
             if (sent == null || isFarBehind(sent)) {
@@ -332,7 +334,7 @@ List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
 ? table.lineage().columns().backTo(content.schema(), placement.ruledColumns())
 : replacement.renames();
         draft.replace(
-                restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
+                upload.kind() == Upload.Kind.COLUMNS ? Commit.Kind.COLUMNS : restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
                 upload.id(),
                 replacement.knownChanges(),

@@ -1,4 +1,7 @@
 package almanac.engine.core;
+import java.util.HashSet;
+import java.util.Set;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.format.cells.KeyKind.Match;
 import almanac.format.cells.Schema;
@@ -51,4 +54,23 @@ public record KeyChoice(
         }
         return Schema.of(all, key, chosen);
     }
+
+/** Throws unless a table may have columns of these names. */
+public static void checkColumns(List<String> columns) {
+        if (columns.size() > Limits.COLUMNS) {
+            throw ErrorCode.TOO_LARGE.because("A table has at most " + Limits.COLUMNS + " columns.");
+        }
+        Set<String> seen = new HashSet<>();
+        for (String column : columns) {
+            if (column.isEmpty()
+                    || !column.equals(column.strip())
+                    || column.getBytes(UTF_8).length > Limits.COLUMN_NAME_BYTES) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "A column's name has 1 to " + Limits.COLUMN_NAME_BYTES + " bytes, and no spaces around it.");
+            }
+            if (!seen.add(Schema.fold(column))) {
+                throw ErrorCode.INVALID_REQUEST.because("The column " + Problem.quote(column) + " is named twice.");
+            }
+        }
+}
 }

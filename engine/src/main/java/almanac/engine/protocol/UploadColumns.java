@@ -1,4 +1,5 @@
 package almanac.engine.protocol;
+import almanac.format.snapshot.Base;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ColumnRules;
@@ -48,7 +49,8 @@ public final class UploadColumns {
     }
 
     /** The columns in which a file with this header is read: those that the table gets, then any delete column. */
-    public Schema schemaFor(Table current, List<String> header) {
+    public Schema schemaFor(Table table, List<String> header) {
+Table current = without(table, lacking(table, header));
         String marks = deleteColumn();
         if (marks == null) {
             return tableSchemaFor(current, header);
@@ -69,7 +71,29 @@ public final class UploadColumns {
                 Stream.concat(stored.columns().stream(), Stream.of(marks)).toList());
     }
 
-    /** The table's columns, of those that {@link #schemaFor} gave. */
+    /** The columns that were added to the table after the upload's base, and that are not among these. Its commit keeps them. */
+public List<String> lacking(Table current, List<String> columns) {
+return !current.exists() || current.widenedAt() <= base ? List.of()
+: current.lineage().columns().addedAfter(base, current.schema()).stream().filter(added -> Schema.indexOf(columns, added) < 0).toList();
+}
+
+/** The columns of {@link #schemaFor}, with those that they are {@link #lacking}. */
+public Schema widened(Table current, Schema read) {
+List<String> lacking = lacking(current, read.columns());
+return lacking.isEmpty() ? read : schemaFor(current, read.plus(lacking).columns());
+}
+
+/** Only its columns are of any use. Those that are taken away follow the key's. */
+private static Table without(Table table, List<String> columns) {
+if (columns.isEmpty()) {
+return table;
+}
+Base was = table.base();
+Schema narrow = table.schema().withColumns(table.schema().columns().stream().filter(column -> Schema.indexOf(columns, column) < 0).toList());
+return new Table(table.snapshot(), new Base(was.version(), was.replacedAt(), Base.Live.empty(narrow), was.past(), was.oldestVersion(), was.lineage()));
+}
+
+/** The table's columns, of those that {@link #schemaFor} gave. */
     public Schema stored(Schema read) {
         int count = read.columns().size() - (deleteColumn() == null ? 0 : 1);
         return read.withColumns(read.columns().subList(0, count));

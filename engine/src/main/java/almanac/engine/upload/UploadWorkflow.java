@@ -1,4 +1,5 @@
 package almanac.engine.upload;
+import java.util.function.Function;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
@@ -75,7 +76,11 @@ final class UploadWorkflow {
     /** A round this quick leaves the committer so few edits that it needn't be followed by another. */
     private static final long QUICK_ROUND_MILLIS = 50;
 
-    private final Node node;
+    private static final class TooNarrowException extends RuntimeException {
+private static final long serialVersionUID = 1;
+}
+
+private final Node node;
     private final Workshop workshop;
     private final UploadObjects objects;
     private final CatchUp catchUp;
@@ -175,9 +180,14 @@ final class UploadWorkflow {
     }
 
     /** In place of a file, another version's rows. */
-    Replacement borrow(Table source, List<Rename> renames) {
-        return next.borrow(source, renames);
-    }
+    Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> moreColumns) {
+return next.borrow(source, renames, moreColumns);
+}
+
+/** In place of a file, no rows. */
+Replacement empty() {
+return next.empty();
+}
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
         return switch (upload.plan()) {
@@ -195,7 +205,27 @@ final class UploadWorkflow {
         objects.close();
     }
 
-    private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
+    /** Columns that are added meanwhile change every row and entry, so the file and the rounds are then made anew. */
+private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
+for (Replacement file = built; ; file = next.again().skipping(built.skipped())) {
+try {
+return rebaseAndEndAsItIs(file, pins);
+} catch (TooNarrowException _) {
+// The next file has those columns.
+}
+}
+}
+
+/** As {@link #checkedTable}, for work on the file that was built. */
+private Table fittingTable() {
+Table table = checkedTable();
+if (next.isTooNarrowFor(table)) {
+throw new TooNarrowException();
+}
+return table;
+}
+
+private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Condition> pins) {
         Prepared work = staged(built);
         if (upload.plan() instanceof UploadPlan.Replace) {
             work = withHeadStart(work);
@@ -209,7 +239,7 @@ final class UploadWorkflow {
     /** Before its first round. */
     private Prepared staged(Replacement built) {
         Table builtOn = next.builtOn();
-        upload.checks().check(checkedTable(), built);
+        upload.checks().check(fittingTable(), built);
         upload.checks().checkGuards(builtOn, built);
         Prepared work = new Prepared(builtOn, built, arrivals.headStart.nothing(builtOn));
         if (upload.plan().commits()) {
@@ -231,8 +261,7 @@ final class UploadWorkflow {
     }
 
     /** With the merges so far in its file, which may then turn out to be the table's. */
-    private Prepared withHeadStart(Prepared work) {
-        Table table = checkedTable();
+    private Prepared withHeadStart(Prepared work) { Table table = fittingTable();
         upload.checks().check(table, work.replacement());
         Replacement file = catchUp.fileAt(table, work);
         if (upload.plan().commits()
@@ -250,9 +279,7 @@ final class UploadWorkflow {
     /** Up to the table as it is now. */
     private Prepared advance(Prepared soFar) {
         Prepared work = soFar;
-        Table table = checkedTable();
-        for (; work.isOutdatedBy(table); table = checkedTable()) {
-            work = staged(next.mergeAgain().skipping(soFar.replacement().skipped()));
+        Table table = fittingTable(); for (; work.isOutdatedBy(table); table = fittingTable()) { work = staged(next.again().skipping(soFar.replacement().skipped()));
         }
         upload.checks().check(table, work.replacement());
         work = catchUp.to(table, work);
@@ -308,7 +335,7 @@ final class UploadWorkflow {
                                 work.replacement(),
                                 work.rebased(),
                                 digest));
-        if (known != null
+        if (known != null && !next.isWidened()
                 && outcome instanceof Outcome.Ended ended
                 && ended.upload() == upload.id()
                 && ended.result() != null

@@ -1,4 +1,5 @@
 package almanac.engine.upload;
+import almanac.engine.core.KeyChoice;
 
 import static java.util.Objects.requireNonNull;
 
@@ -51,11 +52,15 @@ public final class Uploads {
     /** Offered only to have the base recorded. The upload is judged when its file follows, so that a refusal is of that file. */
     private static final String NO_FILE = "0".repeat(64);
 
-    private record Replace(String kind, UploadOptions options) {}
+    private static final int TRIES_TO_ADD = 4;
+
+private record Replace(String kind, UploadOptions options) {}
 
     private record Restore(long version, long undo, UploadOptions options) {}
 
     private record Undo(long undone) {}
+
+private record AddColumns(List<String> add) {}
 
     private final Node node;
     private final UploadLog log;
@@ -158,7 +163,40 @@ public final class Uploads {
         return restore(table, request, restore);
     }
 
-    private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
+    /** Adds empty columns, by writing the table anew. Edits go on meanwhile, and merges wait. Returns the version. */
+public long addColumns(TableName table, Caller caller, List<String> names) {
+if (names.isEmpty()) {
+throw ErrorCode.INVALID_REQUEST.because("Name at least one column to add.");
+}
+KeyChoice.checkColumns(names);
+Request request = Request.of(caller, new AddColumns(names));
+Function<UploadWorkflow, Outcome> work = workflow -> {
+Table current = workflow.checkedTable();
+if (!current.exists()) {
+throw table.notFound();
+}
+for (String name : names) {
+if (Schema.indexOf(current.schema().columns(), name) >= 0) {
+throw ErrorCode.CONFLICT.because("The table has a column " + Problem.quote(name) + " already.").with("version", current.version());
+}
+}
+KeyChoice.checkColumns(current.schema().plus(names).columns());
+return bringBack(workflow, workflow.upload().base(), _ -> List.of(), names);
+};
+try (MergePause pause = new MergePause(node, table)) {
+pause.begin();
+for (int tries = 1; ; tries++) {
+Upload draft = log.draft(table, Upload.Kind.COLUMNS, request, UploadOptions.ofRestore(null, false));
+Outcome.Ended end = attempt(draft, () -> null, work);
+// A merge that was about to commit doesn't see the pause.
+if (end.state() != Upload.State.ABORTED || tries == TRIES_TO_ADD) {
+return end.orThrow().version();
+}
+}
+}
+}
+
+private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
         return log.draft(table, Upload.Kind.ONE_REQUEST, requestOf(caller, options, sent), options);
     }
 
@@ -251,21 +289,23 @@ public final class Uploads {
             workflow.upload().checks().checkOpening(current, history);
             if (restore.undo() != 0 && restore.version() == 0) {
                 // The upload made the table, so only the edits since are left.
-                return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
+                return workflow.stageAndCommit(workflow.empty(), List.of());
             }
             Tenure tenure = current.lineage().tenure();
-            List<Rename> renamesBack = restore.undo() != 0 && tenure.version() > restore.version()
-                    ? Rename.undoing(tenure.renames(), current.schema())
-                    : List.of();
-            try (History.Pinned source = history.pin(table, restore.version())) {
-                history.checkFile(table, restore.version());
-                Replacement borrowed = history.explaining(
-                        table, restore.version(), () -> workflow.borrow(source.table(), renamesBack));
-                return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
-            }
-        };
-        return attempt(draft, () -> null, work).orThrow();
-    }
+            boolean takesRenamesBack = restore.undo() != 0 && tenure.version() > restore.version();
+return bringBack(workflow, restore.version(), now -> takesRenamesBack ? Rename.undoing(tenure.renames(), now.schema()) : List.of(), List.of());
+};
+return attempt(draft, () -> null, work).orThrow();
+}
+
+private Outcome bringBack(UploadWorkflow workflow, long version, Function<Table, List<Rename>> renames, List<String> moreColumns) {
+TableName table = workflow.upload().table();
+try (History.Pinned source = history.pin(table, version)) {
+history.checkFile(table, version);
+Replacement borrowed = history.explaining(table, version, () -> workflow.borrow(source.table(), renames, moreColumns));
+return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
+}
+}
 
     private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();

@@ -42,6 +42,7 @@ final class TwinStory {
             new Operation(22, this::replace),
             new Operation(4, this::changeColumns),
             new Operation(2, this::rename),
+new Operation(4, this::addColumn),
             new Operation(3, this::shrink),
             new Operation(14, this::merge),
             new Operation(8, this::repeat),
@@ -154,7 +155,12 @@ final class TwinStory {
         send(changed(files.getLast().under(header)), option(0.9, "allow_schema_change=true"));
     }
 
-    private void rename() {
+    private void addColumn() {
+String column = dice.among(TwinFile.COLUMNS);
+twin.write("add the column " + column, (engine, caller) -> engine.builder().uploads().addColumns(TABLE, caller, List.of(column)), version -> version);
+}
+
+private void rename() {
         String from = dice.among(table.cellNames());
         String to = dice.among(TwinFile.COLUMNS);
         List<String> header = table.header().stream()
@@ -373,7 +379,10 @@ final class TwinStory {
                 edit();
             }
         }
-        if (dice.chance(0.25)) {
+        if (dice.chance(0.05)) {
+addColumn();
+}
+if (dice.chance(0.25)) {
             upload("merge", changed(table).only(key -> keys.indexOf(key) < 3), "&mode=merge&duplicates=last");
         }
         if (dice.chance(0.5) && open.size() < 3) {

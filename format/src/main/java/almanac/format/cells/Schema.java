@@ -1,4 +1,5 @@
 package almanac.format.cells;
+import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -105,7 +106,12 @@ public record Schema(
         return new Schema(names, keyIndex, kind);
     }
 
-    /** Whether these are its columns, apart from order and letter case. */
+    /** With more columns at its end. */
+public Schema plus(List<String> names) {
+return withColumns(Stream.concat(columns.stream(), names.stream()).toList());
+}
+
+/** Whether these are its columns, apart from order and letter case. */
     public boolean hasColumns(List<String> names) {
         return columns.size() == names.size() && missingFrom(names).isEmpty();
     }

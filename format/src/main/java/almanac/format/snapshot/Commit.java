@@ -46,7 +46,9 @@ public record Commit(
         DROP,
         RECOVER,
         /** Clears keys whose edits have expired. */
-        EXPIRY;
+        EXPIRY,
+/** Adds empty columns. */
+COLUMNS;
 
         /** Whether its change is a run of entries, and its base stays. */
         public boolean isOfEdits() {

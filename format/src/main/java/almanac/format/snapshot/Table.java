@@ -44,7 +44,12 @@ public record Table(Snapshot snapshot, Base base) {
         return base.lineage();
     }
 
-    /** A dropped table keeps its own only for a restore. */
+    /** The last version that added columns without a file, or 0. */
+public long widenedAt() {
+return lineage().columns().widenedAt();
+}
+
+/** A dropped table keeps its own only for a restore. */
     public Deliveries deliveries() {
         return exists() ? lineage().deliveries() : Deliveries.NONE;
     }
