@@ -114,15 +114,17 @@ public final class Table {
     }
 
     /** Adds columns whose cells are empty. It takes about as long as an upload of the table. Files that are sent later must have them. */
-public Commit addColumns(List<String> columns) {
-return addColumns(columns, WriteOptions.DEFAULT);
-}
+    public Commit addColumns(List<String> columns) {
+        return addColumns(columns, WriteOptions.DEFAULT);
+    }
 
-public Commit addColumns(List<String> columns, WriteOptions options) {
-return commit(options.applyTo(Call.write("POST", path + "/columns").json(Map.of("add", columns)).lengthy()));
-}
+    public Commit addColumns(List<String> columns, WriteOptions options) {
+        return commit(options.applyTo(Call.write("POST", path + "/columns")
+                .json(Map.of("add", columns))
+                .lengthy()));
+    }
 
-public Commit drop() {
+    public Commit drop() {
         return drop(WriteOptions.DEFAULT);
     }
 

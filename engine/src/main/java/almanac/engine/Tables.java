@@ -1,6 +1,5 @@
 package almanac.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Charge;
@@ -17,7 +16,6 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Page;
-import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
@@ -41,11 +39,9 @@ import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -114,7 +110,7 @@ public final class Tables {
 
     public long create(TableName name, Caller caller, KeyChoice key, List<String> columns) {
         KeyChoice.checkColumns(columns);
-Schema schema = key.schemaOf(columns, null);
+        Schema schema = key.schemaOf(columns, null);
         Request request = Request.of(caller, new Content("create", schema));
         new KeyedWrites(node, writes::send).checkUnlessRetried(name, request, () -> quotas.admitTable(name));
         return writes.commit(name, new Operation.CreateTable(request, schema));
@@ -332,5 +328,4 @@ Schema schema = key.schemaOf(columns, null);
                         .of(table.version(), StripeSet.ALL)
                         .rows());
     }
-
 }

@@ -132,6 +132,12 @@ record Merge(Model model, Request request, long base, long before) {
                         .equals(file().columns());
     }
 
+    /** A row of the table before it, under the names that it gives the columns. */
+    @Nullable
+    Map<String, String> renamed(@Nullable Map<String, String> row) {
+        return Edited.not(row).renamed(renames()).row();
+    }
+
     boolean renamesNoColumn() {
         return request instanceof Request.Upload
                 && !model.file(before).columns().containsAll(renames().keySet());

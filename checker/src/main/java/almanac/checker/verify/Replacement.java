@@ -137,7 +137,7 @@ final class Replacement {
         DataFile next = merge.file();
         Map<String, Long> expected = changes(
                 IntStream.range(0, Math.max(next.span(), previous.span())).mapToObj(DataFile::key),
-                previous::row,
+                key -> merge.renamed(previous.row(key)),
                 next::row);
         report.check(Promise.UPLOAD_COUNTS, counts(expected), () -> "Expected " + expected + ": " + write);
     }

@@ -36,7 +36,8 @@ import picocli.CommandLine.Parameters;
         description = "Make, set up, drop or purge a table.",
         subcommands = {
             TableCommands.Create.class,
-            TableCommands.Configure.class, TableCommands.AddColumns.class,
+            TableCommands.Configure.class,
+            TableCommands.AddColumns.class,
             TableCommands.Drop.class,
             TableCommands.Purge.class
         },
@@ -189,21 +190,24 @@ public final class TableCommands {
         }
     }
 
-    @Command(name = "add-columns", description = {"Add empty columns.", "Files that are uploaded later must have them."}, footer = "  almanac table add-columns acme/prices owner")
-static final class AddColumns extends TableCommand {
-@Parameters(index = "1..*", arity = "1..*", paramLabel = "COLUMN", description = "The new columns.")
-List<String> columns = List.of();
+    @Command(
+            name = "add-columns",
+            description = {"Add empty columns.", "Files that are uploaded later must have them."},
+            footer = "  almanac table add-columns acme/prices owner")
+    static final class AddColumns extends TableCommand {
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "COLUMN", description = "The new columns.")
+        List<String> columns = List.of();
 
-@Mixin
-IdempotencyKey idempotencyKey = new IdempotencyKey();
+        @Mixin
+        IdempotencyKey idempotencyKey = new IdempotencyKey();
 
-@Override
-protected Exit run(Table table) {
-return saved("Added", table.addColumns(columns, idempotencyKey.options()));
-}
-}
+        @Override
+        protected Exit run(Table table) {
+            return saved("Added", table.addColumns(columns, idempotencyKey.options()));
+        }
+    }
 
-@Command(
+    @Command(
             name = "drop",
             description = {"Drop a table.", "`restore` brings it back for as long as its history lasts."},
             footer = "  almanac table drop acme/prices")

@@ -11,25 +11,30 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EditsTest extends ApiContract {
-@Test
-void columnIsAddedOnceUnderItsKeyAndCanThenBeEdited() {
-String other = tenant + "/tables/other";
-http.post(other + "/columns", "{'add':['owner']}").fails(404, "table_not_found");
-http.post(other + "/replace", PRICES).ok();
-Http keyed = http.with("Idempotency-Key", "owner");
+    @Test
+    void columnIsAddedOnceUnderItsKeyAndCanThenBeEdited() {
+        String other = tenant + "/tables/other";
+        http.post(other + "/columns", "{'add':['owner']}").fails(404, "table_not_found");
+        http.post(other + "/replace", PRICES).ok();
+        Http keyed = http.with("Idempotency-Key", "owner");
 
-assertThat(keyed.post(other + "/columns", "{'add':['owner']}").version()).isEqualTo(2);
-assertThat(keyed.post(other + "/columns", "{'add':['owner']}").version()).isEqualTo(2);
+        assertThat(keyed.post(other + "/columns", "{'add':['owner']}").version())
+                .isEqualTo(2);
+        assertThat(keyed.post(other + "/columns", "{'add':['owner']}").version())
+                .isEqualTo(2);
 
-long version = http.patch(other + "/rows/a", "{'owner':'ann'}").version();
-assertHas(http.post(other + "/lookup", "{'keys':['a','b'],'min_version':" + version + "}").ok(),
-"{'rows':[{'sku':'a','name':'Apple','price':'1','owner':'ann'},{'sku':'b','name':'Bean','price':'2','owner':''}]}");
-assertThat(column(http.get(other + "/history").ok().required("commits"), "kind")).containsExactly("edit", "columns", "replace");
-http.post(other + "/columns", "{'add':['Owner']}").fails(409, "conflict");
-for (String bad : List.of("[]", "['']", "[' x']", "['x','X']")) {
-http.post(other + "/columns", "{'add':" + bad + "}").fails(400, "invalid_request");
-}
-}
+        long version = http.patch(other + "/rows/a", "{'owner':'ann'}").version();
+        assertHas(
+                http.post(other + "/lookup", "{'keys':['a','b'],'min_version':" + version + "}")
+                        .ok(),
+                "{'rows':[{'sku':'a','name':'Apple','price':'1','owner':'ann'},{'sku':'b','name':'Bean','price':'2','owner':''}]}");
+        assertThat(column(http.get(other + "/history").ok().required("commits"), "kind"))
+                .containsExactly("edit", "columns", "replace");
+        http.post(other + "/columns", "{'add':['Owner']}").fails(409, "conflict");
+        for (String bad : List.of("[]", "['']", "[' x']", "['x','X']")) {
+            http.post(other + "/columns", "{'add':" + bad + "}").fails(400, "invalid_request");
+        }
+    }
 
     @BeforeEach
     void makeTable() {

@@ -128,20 +128,21 @@ class RulesTest extends ApiContract {
     }
 
     @Test
-void rulesFollowTheirColumnThroughRestores() {
-replace("", PRICES).ok();
-replace("rename=price:cost", PRICES.replace("price", "cost")).ok();
-long renamed = replace("rename=cost:fee", PRICES.replace("price", "fee")).version();
-setRules(RULES.replace("price", "fee")).ok();
+    void rulesFollowTheirColumnThroughRestores() {
+        replace("", PRICES).ok();
+        replace("rename=price:cost", PRICES.replace("price", "cost")).ok();
+        long renamed =
+                replace("rename=cost:fee", PRICES.replace("price", "fee")).version();
+        setRules(RULES.replace("price", "fee")).ok();
 
-http.post(table + "/restore", "{'version':1}").ok();
-assertHas(http.get(table).ok(), "{'rules':" + RULES + "}");
-http.delete(table).ok();
-http.post(table + "/restore", "{'version':" + renamed + "}").ok();
-assertHas(http.get(table).ok(), "{'rules':" + RULES.replace("price", "fee") + "}");
-}
+        http.post(table + "/restore", "{'version':1}").ok();
+        assertHas(http.get(table).ok(), "{'rules':" + RULES + "}");
+        http.delete(table).ok();
+        http.post(table + "/restore", "{'version':" + renamed + "}").ok();
+        assertHas(http.get(table).ok(), "{'rules':" + RULES.replace("price", "fee") + "}");
+    }
 
-@Test
+    @Test
     void fileIsSkippedAsUnchangedOnlyUnderTheRulesThatItPassed() {
         String file = manyRows(25_000);
         replace("", file).ok();

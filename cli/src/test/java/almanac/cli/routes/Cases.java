@@ -383,11 +383,29 @@ final class Cases {
                 "the most copies",
                 SERVED,
                 (tenant, id) -> tenant.narrow().request(id).json(Map.of("copies", 5)));
-        add("addColumns", "one column", SERVED, (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", List.of("w"))));
-add("addColumns", "the most and longest columns", SERVED, (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", Largest.COLUMNS.subList(2, COLUMNS))));
-add("addColumns", "to the largest rows", SERVED, (tenant, id) -> tenant.loaded("k,v\n" + lines(20, at -> "k" + at + "," + text(at, ROW_BYTES - 10))).request(id).json(Map.of("add", List.of("w"))));
-add("addColumns", "a column too many", REFUSED, (tenant, id) -> tenant.loaded(WIDE_ROW).request(id).json(Map.of("add", List.of("w"))));
-add(
+        add(
+                "addColumns",
+                "one column",
+                SERVED,
+                (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", List.of("w"))));
+        add(
+                "addColumns",
+                "the most and longest columns",
+                SERVED,
+                (tenant, id) -> tenant.narrow().request(id).json(Map.of("add", Largest.COLUMNS.subList(2, COLUMNS))));
+        add(
+                "addColumns",
+                "to the largest rows",
+                SERVED,
+                (tenant, id) -> tenant.loaded("k,v\n" + lines(20, at -> "k" + at + "," + text(at, ROW_BYTES - 10)))
+                        .request(id)
+                        .json(Map.of("add", List.of("w"))));
+        add(
+                "addColumns",
+                "a column too many",
+                REFUSED,
+                (tenant, id) -> tenant.loaded(WIDE_ROW).request(id).json(Map.of("add", List.of("w"))));
+        add(
                 "dropTable",
                 "the largest row",
                 SERVED,

@@ -1,8 +1,4 @@
 package almanac.engine.build;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import almanac.format.keyed.Value;
 
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
@@ -31,6 +27,7 @@ import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
 import almanac.format.rule.Notes;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -38,8 +35,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Merges runs that are too large for a committer, away from the edit path. */
@@ -82,22 +82,28 @@ public final class Compactor {
 
     /** Merges the layers of some runs into one run. */
     public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
-return merge(node, layers, hash, objects, slice -> {
-Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
-return (cursor, records) -> records.addAll(cursor, keep);
-});
-}
+        return merge(node, layers, hash, objects, slice -> {
+            Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+            return (cursor, records) -> records.addAll(cursor, keep);
+        });
+    }
 
-/** The same, with each value changed. */
-public static Run map(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, UnaryOperator<Value> change) {
-return merge(node, layers, hash, objects, _ -> (cursor, records) -> {
-while (cursor.next()) {
-records.add(cursor.key(), change.apply(cursor.value()));
-}
-});
-}
+    /** The same, with each value changed. */
+    public static Run map(
+            Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, UnaryOperator<Value> change) {
+        return merge(node, layers, hash, objects, _ -> (cursor, records) -> {
+            while (cursor.next()) {
+                records.add(cursor.key(), change.apply(cursor.value()));
+            }
+        });
+    }
 
-private static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copiers) {
+    private static Run merge(
+            Node node,
+            List<Layer> layers,
+            KeyHash hash,
+            Supplier<ObjectWriter> objects,
+            Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copiers) {
         long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
@@ -110,11 +116,11 @@ private static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<O
                 RunBuffer records = new RunBuffer();
                 for (Slice slice : partition.split(bits)) {
                     BiConsumer<MergeCursor, RunBuffer> copy = copiers.apply(slice);
-MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
-node.compute(() -> {
-copy.accept(cursor, records);
-return true;
-});
+                    MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+                    node.compute(() -> {
+                        copy.accept(cursor, records);
+                        return true;
+                    });
                 }
                 output.add(partition.index(), records);
             });

@@ -1,5 +1,4 @@
 package almanac.engine.commit;
-import java.util.Set;
 
 import almanac.engine.catalog.LastRead;
 import almanac.engine.catalog.Placement;
@@ -10,6 +9,7 @@ import almanac.engine.tenant.Crowding;
 import almanac.format.cells.Rename;
 import almanac.format.snapshot.Base;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A table's settings and holders, as a part of a draft's swap. */
@@ -25,12 +25,14 @@ record DraftPlacement(Node node, Draft draft) {
     }
 
     /** Those that have rules, or had them when the table was dropped. */
-Set<String> ruledColumns() {
-Placement settings = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0 ? Placement.FAMILY.decoder().apply(had) : settings();
-return settings.policy().effectiveRules().byColumn().keySet();
-}
+    Set<String> ruledColumns() {
+        Placement settings = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0
+                ? Placement.FAMILY.decoder().apply(had)
+                : settings();
+        return settings.policy().effectiveRules().byColumn().keySet();
+    }
 
-private static Placement renamed(Placement was, List<Rename> renames) {
+    private static Placement renamed(Placement was, List<Rename> renames) {
         ColumnRules rules = was.policy().rules();
         return rules == null
                 ? was
@@ -46,7 +48,8 @@ private static Placement renamed(Placement was, List<Rename> renames) {
     }
 
     /** Gives a dropped table the settings back that it had. */
-    void bringBack(Base.Dropped dropped, int shards, List<Rename> renames) { Placement had = renamed(Placement.FAMILY.decoder().apply(dropped.settings()), renames);
+    void bringBack(Base.Dropped dropped, int shards, List<Rename> renames) {
+        Placement had = renamed(Placement.FAMILY.decoder().apply(dropped.settings()), renames);
         Versioned<Placement> record = record();
         Placement held = had.heldAs(node.placement(draft.name()).allShardings());
         draft.transaction().replace(record, showing(placed(held), shards));

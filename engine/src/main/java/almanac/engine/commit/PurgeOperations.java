@@ -1,5 +1,4 @@
 package almanac.engine.commit;
-import almanac.format.snapshot.ColumnHistory;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
@@ -17,6 +16,7 @@ import almanac.engine.protocol.Upload;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
@@ -113,7 +113,10 @@ public final class PurgeOperations {
                 content,
                 orders,
                 was.version(),
-                old.lineage().purged(was.version()).with(draft.table().deliveries()).with(draft.table().exists() ? old.lineage().columns() : ColumnHistory.NONE));
+                old.lineage()
+                        .purged(was.version())
+                        .with(draft.table().deliveries())
+                        .with(draft.table().exists() ? old.lineage().columns() : ColumnHistory.NONE));
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         new DraftPlacement(node, draft).showRewritten(old, base);
         draft.set(new Table(snapshot, base));

@@ -1,5 +1,4 @@
 package almanac.engine.commit;
-import almanac.format.cells.Rename;
 
 import almanac.engine.catalog.Horizon;
 import almanac.engine.history.History;
@@ -8,6 +7,7 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Prepared;
+import almanac.format.cells.Rename;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Deliveries;
@@ -21,10 +21,10 @@ import java.util.stream.Stream;
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
     /** {@code renames} are those that the table's rules follow. */
-Base baseWith(Base.Live content, List<Rename> renames) {
-Base next = next(content).with(deliveries());
-return next.with(next.lineage().with(next.lineage().columns().renamed(renames)));
-}
+    Base baseWith(Base.Live content, List<Rename> renames) {
+        Base next = next(content).with(deliveries());
+        return next.with(next.lineage().with(next.lineage().columns().renamed(renames)));
+    }
 
     private Deliveries deliveries() {
         Table table = work.table();
@@ -49,11 +49,13 @@ return next.with(next.lineage().with(next.lineage().columns().renamed(renames)))
             return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
         }
         long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
-if (upload.kind() == Upload.Kind.COLUMNS) {
-int count = content.schema().cellCount() - table.schema().cellCount();
-return table.base().carryOn(version, draft.revision(), content, expiredBefore).with(was.with(was.columns().widened(content.schema(), count, version)));
-}
-if (merged != null || work.isRepeat()) {
+        if (upload.kind() == Upload.Kind.COLUMNS) {
+            int count = content.schema().cellCount() - table.schema().cellCount();
+            return table.base()
+                    .carryOn(version, draft.revision(), content, expiredBefore)
+                    .with(was.with(was.columns().widened(content.schema(), count, version)));
+        }
+        if (merged != null || work.isRepeat()) {
             return table.base()
                     .carryOn(version, draft.revision(), content, expiredBefore)
                     .with(merged != null ? was.merged(version, traces) : was.repeated(version, traces));

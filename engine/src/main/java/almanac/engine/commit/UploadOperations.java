@@ -1,5 +1,4 @@
 package almanac.engine.commit;
-import almanac.format.cells.Rename;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Deadlines;
@@ -31,6 +30,7 @@ import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.TooWideException;
 import almanac.format.cells.Key;
+import almanac.format.cells.Rename;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
@@ -102,7 +102,10 @@ final class UploadOperations {
         } catch (AlmanacException refusal) {
             return draft.turnAway(refusal);
         }
-        long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort && asked.kind() != Upload.Kind.COLUMNS ? cutShort.base()
+        long base = earlier != null
+                        && earlier.outcome() instanceof Outcome.Opened cutShort
+                        && asked.kind() != Upload.Kind.COLUMNS
+                ? cutShort.base()
                 : table.version();
         Upload upload = opened(asked, base);
         if (upload.resumable() && !upload.checks().mayOpen(table, history)) {
@@ -224,9 +227,9 @@ final class UploadOperations {
         Upload upload = commit.upload();
         Prepared work;
         if (table.widenedAt() > commit.rebased().through()) {
-return new Outcome.Behind();
-}
-try {
+            return new Outcome.Behind();
+        }
+        try {
             check(upload, commit.replacement());
             Prepared sent = asSent(commit);
             if (sent == null || isFarBehind(sent)) {
@@ -330,11 +333,13 @@ try {
         Replacement replacement = work.replacement();
         Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
-List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
-? table.lineage().columns().backTo(content.schema(), placement.ruledColumns())
-: replacement.renames();
+        List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
+                ? table.lineage().columns().backTo(content.schema(), placement.ruledColumns())
+                : replacement.renames();
         draft.replace(
-                upload.kind() == Upload.Kind.COLUMNS ? Commit.Kind.COLUMNS : restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
+                upload.kind() == Upload.Kind.COLUMNS
+                        ? Commit.Kind.COLUMNS
+                        : restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
                 upload.id(),
                 replacement.knownChanges(),
@@ -342,7 +347,8 @@ List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
                         .baseWith(
                                 restores
                                         ? content
-                                        : content.uploadedAt(node.scheduler().wallMillis()), renames),
+                                        : content.uploadedAt(node.scheduler().wallMillis()),
+                                renames),
                 rebased.editsOver(table, replacement));
         if (restores) {
             draft.changeDeadlines(Deadlines::restored);

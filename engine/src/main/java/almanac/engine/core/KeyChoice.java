@@ -1,12 +1,13 @@
 package almanac.engine.core;
-import java.util.HashSet;
-import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.format.cells.KeyKind.Match;
 import almanac.format.cells.Schema;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The key that a client asks for. A null leaves that to the table, or for a new one to the default. */
@@ -55,8 +56,8 @@ public record KeyChoice(
         return Schema.of(all, key, chosen);
     }
 
-/** Throws unless a table may have columns of these names. */
-public static void checkColumns(List<String> columns) {
+    /** Throws unless a table may have columns of these names. */
+    public static void checkColumns(List<String> columns) {
         if (columns.size() > Limits.COLUMNS) {
             throw ErrorCode.TOO_LARGE.because("A table has at most " + Limits.COLUMNS + " columns.");
         }
@@ -72,5 +73,5 @@ public static void checkColumns(List<String> columns) {
                 throw ErrorCode.INVALID_REQUEST.because("The column " + Problem.quote(column) + " is named twice.");
             }
         }
-}
+    }
 }

@@ -26,7 +26,7 @@ public record SmallFile(
     public boolean suits(Upload upload, Table table) {
         Schema schema = upload.columns().schemaFor(table, header);
         return seed == table.snapshot().seed()
-&& upload.columns().lacking(table, header).isEmpty()
+                && upload.columns().lacking(table, header).isEmpty()
                 && baseVersion == table.base().version()
                 && purges == table.lineage().purges()
                 && rules.equals(upload.columns().rules(table))

@@ -59,9 +59,11 @@ public record Upload(
         /** Lives and dies with its request; a retry is a new upload with the same base. */
         ONE_REQUEST,
         IN_PARTS,
-        RESTORE, UNDO,
-/** Restores the version at its opening with more columns. Unlike a restore, it carries the tenure on. */
-COLUMNS }
+        RESTORE,
+        UNDO,
+        /** Restores the version at its opening with more columns. Unlike a restore, it carries the tenure on. */
+        COLUMNS
+    }
 
     public enum State {
         OPEN,

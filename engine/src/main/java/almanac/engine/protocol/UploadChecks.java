@@ -129,9 +129,9 @@ public final class UploadChecks {
     }
 
     private void requireNoRival(Table current) {
-if (upload.kind() == Upload.Kind.COLUMNS && rivalAt(current) > base) {
-throw ErrorCode.UNAVAILABLE.because("An upload was committed while the columns were added. Try again.");
-}
+        if (upload.kind() == Upload.Kind.COLUMNS && rivalAt(current) > base) {
+            throw ErrorCode.UNAVAILABLE.because("An upload was committed while the columns were added. Try again.");
+        }
         if (rivalAt(current) > base) {
             throw conflict(
                     current,

@@ -1,5 +1,4 @@
 package almanac.engine.protocol;
-import almanac.format.snapshot.Base;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ColumnRules;
@@ -8,6 +7,7 @@ import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
+import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class UploadColumns {
 
     /** The columns in which a file with this header is read: those that the table gets, then any delete column. */
     public Schema schemaFor(Table table, List<String> header) {
-Table current = without(table, lacking(table, header));
+        Table current = without(table, lacking(table, header));
         String marks = deleteColumn();
         if (marks == null) {
             return tableSchemaFor(current, header);
@@ -72,28 +72,42 @@ Table current = without(table, lacking(table, header));
     }
 
     /** The columns that were added to the table after the upload's base, and that are not among these. Its commit keeps them. */
-public List<String> lacking(Table current, List<String> columns) {
-return !current.exists() || current.widenedAt() <= base ? List.of()
-: current.lineage().columns().addedAfter(base, current.schema()).stream().filter(added -> Schema.indexOf(columns, added) < 0).toList();
-}
+    public List<String> lacking(Table current, List<String> columns) {
+        return !current.exists() || current.widenedAt() <= base
+                ? List.of()
+                : current.lineage().columns().addedAfter(base, current.schema()).stream()
+                        .filter(added -> Schema.indexOf(columns, added) < 0)
+                        .toList();
+    }
 
-/** The columns of {@link #schemaFor}, with those that they are {@link #lacking}. */
-public Schema widened(Table current, Schema read) {
-List<String> lacking = lacking(current, read.columns());
-return lacking.isEmpty() ? read : schemaFor(current, read.plus(lacking).columns());
-}
+    /** The columns of {@link #schemaFor}, with those that they are {@link #lacking}. */
+    public Schema widened(Table current, Schema read) {
+        List<String> lacking = lacking(current, read.columns());
+        return lacking.isEmpty() ? read : schemaFor(current, read.plus(lacking).columns());
+    }
 
-/** Only its columns are of any use. Those that are taken away follow the key's. */
-private static Table without(Table table, List<String> columns) {
-if (columns.isEmpty()) {
-return table;
-}
-Base was = table.base();
-Schema narrow = table.schema().withColumns(table.schema().columns().stream().filter(column -> Schema.indexOf(columns, column) < 0).toList());
-return new Table(table.snapshot(), new Base(was.version(), was.replacedAt(), Base.Live.empty(narrow), was.past(), was.oldestVersion(), was.lineage()));
-}
+    /** Only its columns are of any use. Those that are taken away follow the key's. */
+    private static Table without(Table table, List<String> columns) {
+        if (columns.isEmpty()) {
+            return table;
+        }
+        Base was = table.base();
+        Schema narrow = table.schema()
+                .withColumns(table.schema().columns().stream()
+                        .filter(column -> Schema.indexOf(columns, column) < 0)
+                        .toList());
+        return new Table(
+                table.snapshot(),
+                new Base(
+                        was.version(),
+                        was.replacedAt(),
+                        Base.Live.empty(narrow),
+                        was.past(),
+                        was.oldestVersion(),
+                        was.lineage()));
+    }
 
-/** The table's columns, of those that {@link #schemaFor} gave. */
+    /** The table's columns, of those that {@link #schemaFor} gave. */
     public Schema stored(Schema read) {
         int count = read.columns().size() - (deleteColumn() == null ? 0 : 1);
         return read.withColumns(read.columns().subList(0, count));

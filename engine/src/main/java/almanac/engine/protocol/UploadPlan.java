@@ -27,7 +27,8 @@ public sealed interface UploadPlan {
         }
     }
 
-    static UploadPlan of(Upload.Kind kind, UploadOptions options) { if (kind == Upload.Kind.RESTORE || kind == Upload.Kind.UNDO || kind == Upload.Kind.COLUMNS) {
+    static UploadPlan of(Upload.Kind kind, UploadOptions options) {
+        if (kind == Upload.Kind.RESTORE || kind == Upload.Kind.UNDO || kind == Upload.Kind.COLUMNS) {
             return new Restore(kind == Upload.Kind.UNDO);
         }
         boolean commits = !options.dryRun();

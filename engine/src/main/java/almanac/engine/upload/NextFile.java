@@ -1,14 +1,4 @@
 package almanac.engine.upload;
-import almanac.format.rule.Notes;
-import almanac.format.keyed.EntryBytes;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import almanac.engine.core.ErrorCode;
-import almanac.format.keyed.FileSet;
-import almanac.engine.history.History;
-import almanac.format.keyed.Value;
-
-import static java.util.Objects.requireNonNull;
 
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.Compactor;
@@ -20,6 +10,8 @@ import almanac.engine.build.NextShards;
 import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Workshop;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Fold;
@@ -33,14 +25,20 @@ import almanac.format.bytes.Address;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.Value;
 import almanac.format.rows.RowSet;
+import almanac.format.rule.Notes;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the file that an upload brings, as its {@link UploadPlan} says. Tasks only. */
@@ -53,8 +51,8 @@ final class NextFile {
     private final Supplier<Table> checkedTable;
     private @Nullable MergeBuilder merge;
     private @Nullable Supplier<Replacement> building;
-private long widenedAt;
-private boolean isWidened;
+    private long widenedAt;
+    private boolean isWidened;
     private @Nullable Table builtOn;
 
     /** {@code checkedTable} gives the table as it is now, and throws if the upload has no chance any more. */
@@ -78,52 +76,56 @@ private boolean isWidened;
         boolean endsWithLineBreak =
                 parts.stream().noneMatch(part -> part.totals().endsInsideLine());
         return switch (upload.plan()) {
-            case UploadPlan.Replace _ ->
-                building(table -> replaced(table, schema, parts, fresh, endsWithLineBreak));
-case UploadPlan.Merge _ -> building(table -> {
-Schema wide = upload.columns().widened(table, schema);
-return merged(table, upload.columns().stored(wide), widened(table, fresh, schema, wide), endsWithLineBreak);
-});
+            case UploadPlan.Replace _ -> building(table -> replaced(table, schema, parts, fresh, endsWithLineBreak));
+            case UploadPlan.Merge _ ->
+                building(table -> {
+                    Schema wide = upload.columns().widened(table, schema);
+                    return merged(
+                            table,
+                            upload.columns().stored(wide),
+                            widened(table, fresh, schema, wide),
+                            endsWithLineBreak);
+                });
             case UploadPlan.AsEdits _ -> Replacement.of(schema, List.of(), whole(fresh, endsWithLineBreak));
             case UploadPlan.Restore _ -> throw new IllegalStateException("a restore receives no rows");
         };
     }
 
     /** Builds the same file for the table as it is now. A merge's rows go into the present file, and any file gets the columns that were added. */
-Replacement again() {
-if (building == null) {
-throw Upload.overtaken();
-}
-return building.get();
-}
+    Replacement again() {
+        if (building == null) {
+            throw Upload.overtaken();
+        }
+        return building.get();
+    }
 
-/** Whether columns were added to the table after the file was built. */
-boolean isTooNarrowFor(Table table) {
-return table.widenedAt() > widenedAt;
-}
+    /** Whether columns were added to the table after the file was built. */
+    boolean isTooNarrowFor(Table table) {
+        return table.widenedAt() > widenedAt;
+    }
 
-/** Whether the file has columns that were not sent. */
-boolean isWidened() {
-return isWidened;
-}
+    /** Whether the file has columns that were not sent. */
+    boolean isWidened() {
+        return isWidened;
+    }
 
-/** For an undo of the upload that made the table. */
-Replacement empty() {
-return building(table -> Replacement.of(table.schema(), List.of(), FileLayer.EMPTY));
-}
+    /** For an undo of the upload that made the table. */
+    Replacement empty() {
+        return building(table -> Replacement.of(table.schema(), List.of(), FileLayer.EMPTY));
+    }
 
-private Replacement building(Function<Table, Replacement> build) {
-building = () -> {
-Table table = checkedTable.get();
-widenedAt = table.widenedAt();
-return build.apply(table);
-};
-return building.get();
-}
+    private Replacement building(Function<Table, Replacement> build) {
+        building = () -> {
+            Table table = checkedTable.get();
+            widenedAt = table.widenedAt();
+            return build.apply(table);
+        };
+        return building.get();
+    }
 
     /** The table's last file, in place of one that is known to be the same. */
     Replacement sameAs(Table table) {
-widenedAt = table.widenedAt();
+        widenedAt = table.widenedAt();
         builtOn = table;
         return Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
     }
@@ -142,44 +144,49 @@ widenedAt = table.widenedAt();
         return new Receiver(node, workshop, upload, objects.writer(), arrivals).writer();
     }
 
-    private Replacement replaced(Table table, Schema schema, List<Received> parts, RowSet fresh, boolean endsWithLineBreak) {
-builtOn = table;
-Schema wide = upload.columns().widened(table, schema);
-boolean marksRows = parts.stream().anyMatch(part -> part.repeated() != null);
-Table compared = marksRows ? lastWithColumns(table, schema) : table;
-Repeats repeats = Repeats.of(node, parts, compared, arrivals.previous);
-DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
-// A file that was opened for comparing may have had fewer columns.
-Replacement built = table.widenedAt() > upload.base() ? null : differences.build(schema, fresh, repeats, endsWithLineBreak, objects.writer());
+    private Replacement replaced(
+            Table table, Schema schema, List<Received> parts, RowSet fresh, boolean endsWithLineBreak) {
+        builtOn = table;
+        Schema wide = upload.columns().widened(table, schema);
+        boolean marksRows = parts.stream().anyMatch(part -> part.repeated() != null);
+        Table compared = marksRows ? lastWithColumns(table, schema) : table;
+        Repeats repeats = Repeats.of(node, parts, compared, arrivals.previous);
+        DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
+        // A file that was opened for comparing may have had fewer columns.
+        Replacement built = table.widenedAt() > upload.base()
+                ? null
+                : differences.build(schema, fresh, repeats, endsWithLineBreak, objects.writer());
         if (built == null) {
             RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
-            built = Replacement.of(wide, upload.columns().renames(table), whole(widened(table, all, schema, wide), endsWithLineBreak));
+            built = Replacement.of(
+                    wide, upload.columns().renames(table), whole(widened(table, all, schema, wide), endsWithLineBreak));
         }
         return built.lacking(repeats.removedByMerges());
     }
 
     /** The table whose rows a file in these columns was compared with. Adding columns writes the row files anew. */
-private Table lastWithColumns(Table table, Schema schema) {
-Table earlier = table;
-while (earlier.widenedAt() > upload.base() && !earlier.schema().equals(schema)) {
-earlier = new History(node).recorded(earlier, earlier.widenedAt() - 1);
-if (earlier == null) {
-throw ErrorCode.UPLOAD_CLOSED.because("Columns were added long after the upload's parts came. Start a new one.");
-}
-}
-return earlier;
-}
+    private Table lastWithColumns(Table table, Schema schema) {
+        Table earlier = table;
+        while (earlier.widenedAt() > upload.base() && !earlier.schema().equals(schema)) {
+            earlier = new History(node).recorded(earlier, earlier.widenedAt() - 1);
+            if (earlier == null) {
+                throw ErrorCode.UPLOAD_CLOSED.because(
+                        "Columns were added long after the upload's parts came. Start a new one.");
+            }
+        }
+        return earlier;
+    }
 
-private RowSet widened(Table table, RowSet rows, Schema narrow, Schema wide) {
-isWidened = !narrow.equals(wide);
-return isWidened ? widening(table, narrow, wide).of(rows, writer()) : rows;
-}
+    private RowSet widened(Table table, RowSet rows, Schema narrow, Schema wide) {
+        isWidened = !narrow.equals(wide);
+        return isWidened ? widening(table, narrow, wide).of(rows, writer()) : rows;
+    }
 
-private Widening widening(Table table, Schema narrow, Schema wide) {
-return new Widening(node, upload.table().tenant(), table.hash(), narrow, wide);
-}
+    private Widening widening(Table table, Schema narrow, Schema wide) {
+        return new Widening(node, upload.table().tenant(), table.hash(), narrow, wide);
+    }
 
-/** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a replace is open. */
+    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a replace is open. */
     private Replacement merged(Table table, Schema schema, RowSet rows, boolean endsWithLineBreak) {
         upload.checks().check(table, Replacement.of(schema, List.of(), FileLayer.EMPTY));
         builtOn = table;
@@ -223,40 +230,52 @@ return new Widening(node, upload.table().tenant(), table.hash(), narrow, wide);
     }
 
     /** Takes on another version's rows, with these columns and those that were added since the upload's base. */
-Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> columns) {
-return building(table -> {
-Schema asked = source.schema().plus(columns);
-Schema wide = asked.plus(upload.columns().lacking(table, asked.columns()));
-return wide.equals(source.schema()) ? shared(source, renames.apply(table)) : widened(source, renames.apply(table), wide);
-});
-}
+    Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> columns) {
+        return building(table -> {
+            Schema asked = source.schema().plus(columns);
+            Schema wide = asked.plus(upload.columns().lacking(table, asked.columns()));
+            return wide.equals(source.schema())
+                    ? shared(source, renames.apply(table))
+                    : widened(source, renames.apply(table), wide);
+        });
+    }
 
-private Replacement widened(Table source, List<Rename> renames, Schema wide) {
-Widening widening = widening(source, source.schema(), wide);
-FileLayer own = source.base().file();
-FileLayer file;
-if (own.hasRowFiles()) {
-checkRoom(own.bytes());
-RowSet rows = FileBuilder.saved(widening.of(own.rowSet(), writer()), objects.writer()).inShards(own.shards());
-index(rows, source.snapshot().seed(), true);
-file = new FileLayer(FileSet.EMPTY, rows, mapped(FileLayer.layersOf(own.differences()), source, widening::of), own.rows(), own.endsWithLineBreak());
-} else {
-file = whole(widening.of(own.layers(), writer()), own.endsWithLineBreak());
-}
-int cells = source.schema().cellCount();
-int more = wide.cellCount() - cells;
-return restoring(source, wide, renames, file.withErasedRows(own.erasedRows()),
-mapped(Run.layers(source.snapshot().edits()), source, entry -> EntryBytes.widened(entry, cells, more)),
-mapped(Run.layers(source.base().notes()), source, notes -> Notes.widened(notes, more)));
-}
+    private Replacement widened(Table source, List<Rename> renames, Schema wide) {
+        Widening widening = widening(source, source.schema(), wide);
+        FileLayer own = source.base().file();
+        FileLayer file;
+        if (own.hasRowFiles()) {
+            checkRoom(own.bytes());
+            RowSet rows = FileBuilder.saved(widening.of(own.rowSet(), writer()), objects.writer())
+                    .inShards(own.shards());
+            index(rows, source.snapshot().seed(), true);
+            file = new FileLayer(
+                    FileSet.EMPTY,
+                    rows,
+                    mapped(FileLayer.layersOf(own.differences()), source, widening::of),
+                    own.rows(),
+                    own.endsWithLineBreak());
+        } else {
+            file = whole(widening.of(own.layers(), writer()), own.endsWithLineBreak());
+        }
+        int cells = source.schema().cellCount();
+        int more = wide.cellCount() - cells;
+        return restoring(
+                source,
+                wide,
+                renames,
+                file.withErasedRows(own.erasedRows()),
+                mapped(Run.layers(source.snapshot().edits()), source, entry -> EntryBytes.widened(entry, cells, more)),
+                mapped(Run.layers(source.base().notes()), source, notes -> Notes.widened(notes, more)));
+    }
 
-private List<Run> mapped(List<Layer> layers, Table source, UnaryOperator<Value> change) {
-Run run = Compactor.map(node, layers, source.hash(), objects::writer, change);
-return run.isEmpty() ? List.of() : List.of(run);
-}
+    private List<Run> mapped(List<Layer> layers, Table source, UnaryOperator<Value> change) {
+        Run run = Compactor.map(node, layers, source.hash(), objects::writer, change);
+        return run.isEmpty() ? List.of() : List.of(run);
+    }
 
-/** Its data files are shared. What lies in packs and runs is copied. */
-private Replacement shared(Table source, List<Rename> renames) {
+    /** Its data files are shared. What lies in packs and runs is copied. */
+    private Replacement shared(Table source, List<Rename> renames) {
         FileLayer own = source.base().file();
         FileLayer file = own.withDifferences(List.of())
                 .map(data -> data.address() instanceof Address.Packed
@@ -269,17 +288,20 @@ private Replacement shared(Table source, List<Rename> renames) {
                     source.snapshot().seed(),
                     !file.sharesRowFilesWith(checkedTable.get().base().file()));
         }
-        return restoring(source, source.schema(), renames, file, copy(Run.layers(source.snapshot().edits()), source.hash()), copy(Run.layers(source.base().notes()), source.hash()));
-}
+        return restoring(
+                source,
+                source.schema(),
+                renames,
+                file,
+                copy(Run.layers(source.snapshot().edits()), source.hash()),
+                copy(Run.layers(source.base().notes()), source.hash()));
+    }
 
-private Replacement restoring(Table source, Schema schema, List<Rename> renames, FileLayer file, List<Run> carried, List<Run> notes) {
+    private Replacement restoring(
+            Table source, Schema schema, List<Rename> renames, FileLayer file, List<Run> carried, List<Run> notes) {
         carried.forEach(run -> arrivals.staging.add(run.files()));
         return new Replacement(
-                schema, renames, file, null, carried, notes,
-                source.base().presumed(),
-                null,
-                null,
-                Overlaid.NONE);
+                schema, renames, file, null, carried, notes, source.base().presumed(), null, null, Overlaid.NONE);
     }
 
     private List<Run> copy(List<Layer> layers, KeyHash hash) {

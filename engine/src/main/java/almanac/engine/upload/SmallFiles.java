@@ -72,9 +72,9 @@ final class SmallFiles {
                 .effectiveRules()
                 .renamed(draft.columns().renames(table));
         if (!draft.columns().lacking(table, header).isEmpty()) {
-return null;
-}
-Packing packing = new Packing(table.hash());
+            return null;
+        }
+        Packing packing = new Packing(table.hash());
         RowParser.Reading<Matched> reading = intake.read(schema, rules, () -> new Matched.Handler(packing, null));
         List<RowFile.Frames> frames = new ArrayList<>();
         // A few bytes of Parquet or JSON Lines can hold any amount of rows.

@@ -1,5 +1,4 @@
 package almanac.engine.upload;
-import java.util.function.Function;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
@@ -50,6 +49,7 @@ import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +77,10 @@ final class UploadWorkflow {
     private static final long QUICK_ROUND_MILLIS = 50;
 
     private static final class TooNarrowException extends RuntimeException {
-private static final long serialVersionUID = 1;
-}
+        private static final long serialVersionUID = 1;
+    }
 
-private final Node node;
+    private final Node node;
     private final Workshop workshop;
     private final UploadObjects objects;
     private final CatchUp catchUp;
@@ -181,13 +181,13 @@ private final Node node;
 
     /** In place of a file, another version's rows. */
     Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> moreColumns) {
-return next.borrow(source, renames, moreColumns);
-}
+        return next.borrow(source, renames, moreColumns);
+    }
 
-/** In place of a file, no rows. */
-Replacement empty() {
-return next.empty();
-}
+    /** In place of a file, no rows. */
+    Replacement empty() {
+        return next.empty();
+    }
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
         return switch (upload.plan()) {
@@ -206,26 +206,26 @@ return next.empty();
     }
 
     /** Columns that are added meanwhile change every row and entry, so the file and the rounds are then made anew. */
-private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
-for (Replacement file = built; ; file = next.again().skipping(built.skipped())) {
-try {
-return rebaseAndEndAsItIs(file, pins);
-} catch (TooNarrowException _) {
-// The next file has those columns.
-}
-}
-}
+    private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
+        for (Replacement file = built; ; file = next.again().skipping(built.skipped())) {
+            try {
+                return rebaseAndEndAsItIs(file, pins);
+            } catch (TooNarrowException _) {
+                // The next file has those columns.
+            }
+        }
+    }
 
-/** As {@link #checkedTable}, for work on the file that was built. */
-private Table fittingTable() {
-Table table = checkedTable();
-if (next.isTooNarrowFor(table)) {
-throw new TooNarrowException();
-}
-return table;
-}
+    /** As {@link #checkedTable}, for work on the file that was built. */
+    private Table fittingTable() {
+        Table table = checkedTable();
+        if (next.isTooNarrowFor(table)) {
+            throw new TooNarrowException();
+        }
+        return table;
+    }
 
-private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Condition> pins) {
+    private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Condition> pins) {
         Prepared work = staged(built);
         if (upload.plan() instanceof UploadPlan.Replace) {
             work = withHeadStart(work);
@@ -261,7 +261,8 @@ private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Conditio
     }
 
     /** With the merges so far in its file, which may then turn out to be the table's. */
-    private Prepared withHeadStart(Prepared work) { Table table = fittingTable();
+    private Prepared withHeadStart(Prepared work) {
+        Table table = fittingTable();
         upload.checks().check(table, work.replacement());
         Replacement file = catchUp.fileAt(table, work);
         if (upload.plan().commits()
@@ -279,7 +280,9 @@ private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Conditio
     /** Up to the table as it is now. */
     private Prepared advance(Prepared soFar) {
         Prepared work = soFar;
-        Table table = fittingTable(); for (; work.isOutdatedBy(table); table = fittingTable()) { work = staged(next.again().skipping(soFar.replacement().skipped()));
+        Table table = fittingTable();
+        for (; work.isOutdatedBy(table); table = fittingTable()) {
+            work = staged(next.again().skipping(soFar.replacement().skipped()));
         }
         upload.checks().check(table, work.replacement());
         work = catchUp.to(table, work);
@@ -335,7 +338,8 @@ private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Conditio
                                 work.replacement(),
                                 work.rebased(),
                                 digest));
-        if (known != null && !next.isWidened()
+        if (known != null
+                && !next.isWidened()
                 && outcome instanceof Outcome.Ended ended
                 && ended.upload() == upload.id()
                 && ended.result() != null

@@ -1,5 +1,4 @@
 package almanac.engine.upload;
-import almanac.engine.core.KeyChoice;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
@@ -34,7 +34,6 @@ import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
-import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import almanac.format.snapshot.Tenure;
 import java.util.List;
@@ -54,13 +53,13 @@ public final class Uploads {
 
     private static final int TRIES_TO_ADD = 4;
 
-private record Replace(String kind, UploadOptions options) {}
+    private record Replace(String kind, UploadOptions options) {}
 
     private record Restore(long version, long undo, UploadOptions options) {}
 
     private record Undo(long undone) {}
 
-private record AddColumns(List<String> add) {}
+    private record AddColumns(List<String> add) {}
 
     private final Node node;
     private final UploadLog log;
@@ -164,39 +163,41 @@ private record AddColumns(List<String> add) {}
     }
 
     /** Adds empty columns, by writing the table anew. Edits go on meanwhile, and merges wait. Returns the version. */
-public long addColumns(TableName table, Caller caller, List<String> names) {
-if (names.isEmpty()) {
-throw ErrorCode.INVALID_REQUEST.because("Name at least one column to add.");
-}
-KeyChoice.checkColumns(names);
-Request request = Request.of(caller, new AddColumns(names));
-Function<UploadWorkflow, Outcome> work = workflow -> {
-Table current = workflow.checkedTable();
-if (!current.exists()) {
-throw table.notFound();
-}
-for (String name : names) {
-if (Schema.indexOf(current.schema().columns(), name) >= 0) {
-throw ErrorCode.CONFLICT.because("The table has a column " + Problem.quote(name) + " already.").with("version", current.version());
-}
-}
-KeyChoice.checkColumns(current.schema().plus(names).columns());
-return bringBack(workflow, workflow.upload().base(), _ -> List.of(), names);
-};
-try (MergePause pause = new MergePause(node, table)) {
-pause.begin();
-for (int tries = 1; ; tries++) {
-Upload draft = log.draft(table, Upload.Kind.COLUMNS, request, UploadOptions.ofRestore(null, false));
-Outcome.Ended end = attempt(draft, () -> null, work);
-// A merge that was about to commit doesn't see the pause.
-if (end.state() != Upload.State.ABORTED || tries == TRIES_TO_ADD) {
-return end.orThrow().version();
-}
-}
-}
-}
+    public long addColumns(TableName table, Caller caller, List<String> names) {
+        if (names.isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("Name at least one column to add.");
+        }
+        KeyChoice.checkColumns(names);
+        Request request = Request.of(caller, new AddColumns(names));
+        Function<UploadWorkflow, Outcome> work = workflow -> {
+            Table current = workflow.checkedTable();
+            if (!current.exists()) {
+                throw table.notFound();
+            }
+            for (String name : names) {
+                if (Schema.indexOf(current.schema().columns(), name) >= 0) {
+                    throw ErrorCode.CONFLICT
+                            .because("The table has a column " + Problem.quote(name) + " already.")
+                            .with("version", current.version());
+                }
+            }
+            KeyChoice.checkColumns(current.schema().plus(names).columns());
+            return bringBack(workflow, workflow.upload().base(), _ -> List.of(), names);
+        };
+        try (MergePause pause = new MergePause(node, table)) {
+            pause.begin();
+            for (int tries = 1; ; tries++) {
+                Upload draft = log.draft(table, Upload.Kind.COLUMNS, request, UploadOptions.ofRestore(null, false));
+                Outcome.Ended end = attempt(draft, () -> null, work);
+                // A merge that was about to commit doesn't see the pause.
+                if (end.state() != Upload.State.ABORTED || tries == TRIES_TO_ADD) {
+                    return end.orThrow().version();
+                }
+            }
+        }
+    }
 
-private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
+    private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
         return log.draft(table, Upload.Kind.ONE_REQUEST, requestOf(caller, options, sent), options);
     }
 
@@ -293,19 +294,25 @@ private Upload draft(TableName table, Caller caller, UploadOptions options, Enco
             }
             Tenure tenure = current.lineage().tenure();
             boolean takesRenamesBack = restore.undo() != 0 && tenure.version() > restore.version();
-return bringBack(workflow, restore.version(), now -> takesRenamesBack ? Rename.undoing(tenure.renames(), now.schema()) : List.of(), List.of());
-};
-return attempt(draft, () -> null, work).orThrow();
-}
+            return bringBack(
+                    workflow,
+                    restore.version(),
+                    now -> takesRenamesBack ? Rename.undoing(tenure.renames(), now.schema()) : List.of(),
+                    List.of());
+        };
+        return attempt(draft, () -> null, work).orThrow();
+    }
 
-private Outcome bringBack(UploadWorkflow workflow, long version, Function<Table, List<Rename>> renames, List<String> moreColumns) {
-TableName table = workflow.upload().table();
-try (History.Pinned source = history.pin(table, version)) {
-history.checkFile(table, version);
-Replacement borrowed = history.explaining(table, version, () -> workflow.borrow(source.table(), renames, moreColumns));
-return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
-}
-}
+    private Outcome bringBack(
+            UploadWorkflow workflow, long version, Function<Table, List<Rename>> renames, List<String> moreColumns) {
+        TableName table = workflow.upload().table();
+        try (History.Pinned source = history.pin(table, version)) {
+            history.checkFile(table, version);
+            Replacement borrowed =
+                    history.explaining(table, version, () -> workflow.borrow(source.table(), renames, moreColumns));
+            return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
+        }
+    }
 
     private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();

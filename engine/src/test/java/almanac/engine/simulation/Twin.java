@@ -36,6 +36,9 @@ final class Twin {
     /** Each sends a write again whose outcome is still kept. */
     final List<Runnable> retries = new ArrayList<>();
 
+    /** Whether the next write sends a file with a flawed line. That or a broken rule may be found first. */
+    boolean isFileFlawed;
+
     private int writes;
 
     private Twin(Cluster cluster, Transcript transcript, Map<String, Integer> tally) {
@@ -62,9 +65,15 @@ final class Twin {
     /** Returns null if it is refused. {@code shown} leaves out what twins needn't share, such as ids. */
     <T> @Nullable T write(String what, BiFunction<Engine, Caller, T> request, Function<T, Object> shown) {
         Caller caller = new Caller("admin", "write-" + writes++).actingFor("person " + writes);
+        boolean isFlawed = isFileFlawed;
+        isFileFlawed = false;
         Function<String, T> send = name -> {
             Client.Reply<T> reply = ask(name, cluster.with(Role.BUILD), engine -> request.apply(engine, caller));
-            transcript.wrote(name, outcome(reply, shown));
+            transcript.wrote(
+                    name,
+                    isFlawed && reply.refusal() == ErrorCode.RULE_VIOLATION
+                            ? ErrorCode.INVALID_CSV
+                            : outcome(reply, shown));
             awaitExpiries();
             return reply.value();
         };
@@ -147,8 +156,6 @@ final class Twin {
     }
 
     private static <T> Object outcome(Client.Reply<T> reply, Function<T, Object> shown) {
-        // Of a flawed line and a broken rule in one file, either may be found first.
-        ErrorCode refusal = reply.refusal() == ErrorCode.RULE_VIOLATION ? ErrorCode.INVALID_CSV : reply.refusal();
-        return refusal != null ? refusal : shown.apply(reply.value());
+        return reply.refusal() != null ? reply.refusal() : shown.apply(reply.value());
     }
 }

@@ -42,7 +42,7 @@ final class TwinStory {
             new Operation(22, this::replace),
             new Operation(4, this::changeColumns),
             new Operation(2, this::rename),
-new Operation(4, this::addColumn),
+            new Operation(4, this::addColumn),
             new Operation(3, this::shrink),
             new Operation(14, this::merge),
             new Operation(8, this::repeat),
@@ -156,11 +156,14 @@ new Operation(4, this::addColumn),
     }
 
     private void addColumn() {
-String column = dice.among(TwinFile.COLUMNS);
-twin.write("add the column " + column, (engine, caller) -> engine.builder().uploads().addColumns(TABLE, caller, List.of(column)), version -> version);
-}
+        String column = dice.among(TwinFile.COLUMNS);
+        twin.write(
+                "add the column " + column,
+                (engine, caller) -> engine.builder().uploads().addColumns(TABLE, caller, List.of(column)),
+                version -> version);
+    }
 
-private void rename() {
+    private void rename() {
         String from = dice.among(table.cellNames());
         String to = dice.among(TwinFile.COLUMNS);
         List<String> header = table.header().stream()
@@ -346,6 +349,7 @@ private void rename() {
         Csv whole = new Csv(file.header(), file.lines(dice), dice.chance(0.02), dice.chance(0.05));
         String what = query + " " + whole.text().lines().toList();
         if (dice.chance(0.6)) {
+            twin.isFileFlawed = whole.ragged();
             commit(
                     kind + " " + what,
                     (engine, caller) ->
@@ -370,6 +374,7 @@ private void rename() {
                     whole.rows().subList(rows * (number - 1) / parts, rows * number / parts),
                     whole.ragged(),
                     whole.unended());
+            twin.isFileFlawed = whole.ragged();
             twin.write(
                     "part " + number,
                     (engine, caller) ->
@@ -380,9 +385,9 @@ private void rename() {
             }
         }
         if (dice.chance(0.05)) {
-addColumn();
-}
-if (dice.chance(0.25)) {
+            addColumn();
+        }
+        if (dice.chance(0.25)) {
             upload("merge", changed(table).only(key -> keys.indexOf(key) < 3), "&mode=merge&duplicates=last");
         }
         if (dice.chance(0.5) && open.size() < 3) {

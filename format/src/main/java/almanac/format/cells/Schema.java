@@ -1,5 +1,4 @@
 package almanac.format.cells;
-import java.util.stream.Stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,11 +107,11 @@ public record Schema(
     }
 
     /** With more columns at its end. */
-public Schema plus(List<String> names) {
-return withColumns(Stream.concat(columns.stream(), names.stream()).toList());
-}
+    public Schema plus(List<String> names) {
+        return withColumns(Stream.concat(columns.stream(), names.stream()).toList());
+    }
 
-/** Whether these are its columns, apart from order and letter case. */
+    /** Whether these are its columns, apart from order and letter case. */
     public boolean hasColumns(List<String> names) {
         return columns.size() == names.size() && missingFrom(names).isEmpty();
     }

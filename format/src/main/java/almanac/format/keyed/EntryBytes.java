@@ -138,22 +138,29 @@ public final class EntryBytes {
     }
 
     /** The entry in a table with more cells at its end, which are empty in its file and which no edit holds. */
-public static Value widened(Value value, int cellCount, int moreCells) {
-byte[] stored = value.bytes();
-if (value.kind().deletes() || !isWhole(stored, 0)) {
-return value;
-}
-Entry entry = decode(value, cellCount, null);
-if (stored[0] != 0 && entry.presence() == Entry.Presence.FREE) {
-// Only the file tells what a patch of format 1 holds.
-return new Value(value.kind(), Arrays.copyOf(stored, stored.length + moreCells));
-}
-byte[][] cells = Arrays.copyOf(entry.cells(), cellCount + moreCells);
-Arrays.fill(cells, cellCount, cells.length, new byte[0]);
-return new Entry(entry.version(), entry.presence(), entry.rowVersion(), Arrays.copyOf(entry.cellVersions(), cells.length), cells, entry.tags()).encode();
-}
+    public static Value widened(Value value, int cellCount, int moreCells) {
+        byte[] stored = value.bytes();
+        if (value.kind().deletes() || !isWhole(stored, 0)) {
+            return value;
+        }
+        Entry entry = decode(value, cellCount, null);
+        if (stored[0] != 0 && entry.presence() == Entry.Presence.FREE) {
+            // Only the file tells what a patch of format 1 holds.
+            return new Value(value.kind(), Arrays.copyOf(stored, stored.length + moreCells));
+        }
+        byte[][] cells = Arrays.copyOf(entry.cells(), cellCount + moreCells);
+        Arrays.fill(cells, cellCount, cells.length, new byte[0]);
+        return new Entry(
+                        entry.version(),
+                        entry.presence(),
+                        entry.rowVersion(),
+                        Arrays.copyOf(entry.cellVersions(), cells.length),
+                        cells,
+                        entry.tags())
+                .encode();
+    }
 
-/** False for an entry of format 1. */
+    /** False for an entry of format 1. */
     public static boolean isCurrent(ValueAt entry) {
         return entry.bytes[entry.from] == 0;
     }

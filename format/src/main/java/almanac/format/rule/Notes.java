@@ -183,21 +183,23 @@ public final class Notes {
     }
 
     /** For a table with more cells at its end, which are empty. Only an erased row has something for each. */
-public static Value widened(Value stored, int moreCells) {
-byte[] bytes = stored.bytes();
-Decoder in = new Decoder(bytes);
-if ((in.count() & HAS_ERASED_ROW) == 0) {
-return stored;
-}
-in.number();
-Encoder out = new Encoder().raw(bytes, 0, in.position());
-byte[] row = in.bytes();
-byte[] more = Fingerprints.ofRow(new byte[moreCells], moreCells);
-out.number(row.length + more.length).raw(row, 0, row.length).raw(more, 0, more.length);
-return new Value(stored.kind(), out.raw(bytes, in.position(), bytes.length - in.position()).toBytes());
-}
+    public static Value widened(Value stored, int moreCells) {
+        byte[] bytes = stored.bytes();
+        Decoder in = new Decoder(bytes);
+        if ((in.count() & HAS_ERASED_ROW) == 0) {
+            return stored;
+        }
+        in.number();
+        Encoder out = new Encoder().raw(bytes, 0, in.position());
+        byte[] row = in.bytes();
+        byte[] more = Fingerprints.ofRow(new byte[moreCells], moreCells);
+        out.number(row.length + more.length).raw(row, 0, row.length).raw(more, 0, more.length);
+        return new Value(
+                stored.kind(),
+                out.raw(bytes, in.position(), bytes.length - in.position()).toBytes());
+    }
 
-/** Such notes are written only to hide earlier ones. */
+    /** Such notes are written only to hide earlier ones. */
     public static boolean areEmpty(Value stored) {
         return ValueAt.of(stored).hasBytesOf(NONE);
     }

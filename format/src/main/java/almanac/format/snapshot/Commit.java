@@ -47,8 +47,8 @@ public record Commit(
         RECOVER,
         /** Clears keys whose edits have expired. */
         EXPIRY,
-/** Adds empty columns. */
-COLUMNS;
+        /** Adds empty columns. */
+        COLUMNS;
 
         /** Whether its change is a run of entries, and its base stays. */
         public boolean isOfEdits() {

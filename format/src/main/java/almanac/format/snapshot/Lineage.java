@@ -25,7 +25,8 @@ public record Lineage(
         Tenure tenure,
         Trail trail,
         List<Kept> kept,
-        Deliveries deliveries, ColumnHistory columns) {
+        Deliveries deliveries,
+        ColumnHistory columns) {
     /** Of a base that tells nothing of it. No upload from before that base can be committed onto it. */
     static Lineage unknown(long version, long replacedAt, Base.Content content) {
         List<Rename> renames = content instanceof Base.Live live ? live.renames() : List.of();
@@ -37,13 +38,22 @@ public record Lineage(
                 Tenure.at(version, renames, 0),
                 new Trail(List.of(), 0, 0),
                 List.of(),
-                Deliveries.NONE, ColumnHistory.NONE);
+                Deliveries.NONE,
+                ColumnHistory.NONE);
     }
 
     /** After the making of a table. */
     public Lineage began(Tenure next) {
         return new Lineage(
-                restoredAt, wholeAt, purges, purgedAt, next, new Trail(List.of(), trail.merges(), 0), kept, deliveries, columns);
+                restoredAt,
+                wholeAt,
+                purges,
+                purgedAt,
+                next,
+                new Trail(List.of(), trail.merges(), 0),
+                kept,
+                deliveries,
+                columns);
     }
 
     /** After a replace that is no repeat. */
@@ -59,7 +69,15 @@ public record Lineage(
 
     public Lineage repeated(long version, List<Run> traces) {
         return new Lineage(
-                restoredAt, version, purges, purgedAt, tenure, trail.and(traces, version, 0), kept, deliveries, columns);
+                restoredAt,
+                version,
+                purges,
+                purgedAt,
+                tenure,
+                trail.and(traces, version, 0),
+                kept,
+                deliveries,
+                columns);
     }
 
     public Lineage merged(long version, List<Run> traces) {
@@ -68,7 +86,15 @@ public record Lineage(
 
     public Lineage purged(long version) {
         return new Lineage(
-                restoredAt, wholeAt, purges + 1, version, tenure, trail.forget(version), List.of(), deliveries, columns);
+                restoredAt,
+                wholeAt,
+                purges + 1,
+                version,
+                tenure,
+                trail.forget(version),
+                List.of(),
+                deliveries,
+                columns);
     }
 
     /** Those that ended at a revision or later. */
@@ -81,11 +107,12 @@ public record Lineage(
     }
 
     public Lineage with(Deliveries next) {
-        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next, columns); }
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next, columns);
+    }
 
-public Lineage with(ColumnHistory next) {
-return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, deliveries, next);
-}
+    public Lineage with(ColumnHistory next) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, deliveries, next);
+    }
 
     Lineage with(Trail next) {
         return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, next, kept, deliveries, columns);
@@ -100,7 +127,7 @@ return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, d
         tenure.encode(out.number(restoredAt).number(wholeAt).number(purges).number(purgedAt));
         trail.encode(out);
         deliveries.encode(out.list(kept, Kept::encode));
-columns.encode(out);
+        columns.encode(out);
     }
 
     static Lineage decode(Decoder in) {
@@ -112,6 +139,7 @@ columns.encode(out);
                 Tenure.decode(in),
                 Trail.decode(in),
                 in.list(Kept::decode),
-                Deliveries.decode(in), ColumnHistory.decode(in));
+                Deliveries.decode(in),
+                ColumnHistory.decode(in));
     }
 }

@@ -45,11 +45,11 @@ public record Table(Snapshot snapshot, Base base) {
     }
 
     /** The last version that added columns without a file, or 0. */
-public long widenedAt() {
-return lineage().columns().widenedAt();
-}
+    public long widenedAt() {
+        return lineage().columns().widenedAt();
+    }
 
-/** A dropped table keeps its own only for a restore. */
+    /** A dropped table keeps its own only for a restore. */
     public Deliveries deliveries() {
         return exists() ? lineage().deliveries() : Deliveries.NONE;
     }

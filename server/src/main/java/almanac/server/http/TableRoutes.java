@@ -52,8 +52,9 @@ final class TableRoutes {
                 Route.of(HttpMethod.PATCH, Route.TABLE, Route.Guard.WRITE, this::configure),
                 Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop)
                         .taking(Route.ABANDON_HISTORY),
-                Route.of(HttpMethod.POST, Route.TABLE + "/columns", Route.Guard.WRITE, this::addColumns).atBuilder(),
-Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
+                Route.of(HttpMethod.POST, Route.TABLE + "/columns", Route.Guard.WRITE, this::addColumns)
+                        .atBuilder(),
+                Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
                         .atBuilder(),
                 Route.of(HttpMethod.GET, Route.TENANT + "/tables", Route.Guard.READ, this::list)
                         .taking(Route.PAGING)
@@ -176,14 +177,15 @@ Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge
     }
 
     private CompletableFuture<Reply> addColumns(Exchange exchange) {
-TableName table = exchange.table();
-return exchange.withFields(List.of("add"), body -> {
-List<String> names = body.texts("add");
-return exchange.commit(() -> requireNonNull(engine.builder()).uploads().addColumns(table, exchange.caller(), names));
-});
-}
+        TableName table = exchange.table();
+        return exchange.withFields(List.of("add"), body -> {
+            List<String> names = body.texts("add");
+            return exchange.commit(
+                    () -> requireNonNull(engine.builder()).uploads().addColumns(table, exchange.caller(), names));
+        });
+    }
 
-private CompletableFuture<Reply> purge(Exchange exchange) {
+    private CompletableFuture<Reply> purge(Exchange exchange) {
         TableName table = exchange.table();
         return exchange.withoutFields(() -> exchange.run(
                 () -> requireNonNull(engine.builder()).purges().purge(table, exchange.caller()),
