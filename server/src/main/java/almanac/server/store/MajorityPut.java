@@ -9,10 +9,12 @@ import almanac.engine.port.ObjectStore.Relief;
 import almanac.server.disk.Seal;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  * One put: sent to all of the object's holders, and done when a majority has saved it. The last holder carries on
  * alone. One that trails by too much is left to repair, unless the put turns out to need it.
  *
- * <p>A large bulk object is sent to one holder, and the others pull it from there. So an upload crosses its builder's
+ * <p>A large bulk object is sent to the least busy holder, and the others pull it from there. So an upload crosses its builder's
  * link once, and not three times. If that fails while the put is undecided, the object is sent directly.
  */
 final class MajorityPut {
     private static final int OVERHEAD_BYTES = 4096;
     private static final long FIRST_HOLDERS_SILENCE_MILLIS = 1000;
+
+    private static final long LEAST_MILLIS_TO_MOVE = 1000;
+
+    /** A put starts over at another holder once it has taken so many times as long as the last one there. */
+    private static final int MOVE_FACTOR = 3;
 
     /** Of bulk puts, for each node that trails. */
     private static final long MAX_TRAILING_BYTES = 512 << 20;
@@ -69,10 +76,7 @@ final class MajorityPut {
 
     CompletableFuture<Void> start() {
         startNanos = System.nanoTime();
-        Replica first = holders.stream()
-                .filter(holder -> holder.isResponsive() && !isBehind(holder))
-                .findFirst()
-                .orElse(null);
+        Replica first = leastBusyBesides(null);
         // A pull is a plain bulk put, which a full node refuses.
         if (lane == Lane.PROMPT
                 || relief != null
@@ -81,11 +85,41 @@ final class MajorityPut {
                 || first == null) {
             sendToTheRest(null);
         } else {
-            LongPredicate patience = patience(first).or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS);
-            line.put(first.node(), name, prefix, requireNonNull(content), patience)
-                    .whenComplete((_, failed) -> sendToTheRest(failed == null ? first : null));
+            sendFirstTo(first, /* mayMove= */ true);
         }
         return result;
+    }
+
+    /** Of the holders that are fit to be the first. One whose link is slow has the most of this client's bytes still to take. */
+    private @Nullable Replica leastBusyBesides(@Nullable Replica other) {
+        return holders.stream()
+                .filter(holder -> !holder.equals(other) && holder.isResponsive() && !isBehind(holder))
+                .min(Comparator.comparingLong(Replica::owedBulkBytes))
+                .orElse(null);
+    }
+
+    private void sendFirstTo(Replica first, boolean mayMove) {
+        Replica.FirstPut put = first.beginFirstPut(length);
+        AtomicReference<@Nullable Replica> quicker = new AtomicReference<>();
+        LongPredicate patience = patience(first)
+                .or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS)
+                .or(millis -> {
+                    Replica other = mayMove && millis > LEAST_MILLIS_TO_MOVE ? leastBusyBesides(first) : null;
+                    quicker.set(
+                            other != null && other.wouldTakeFirstPutWithin(length, millis / MOVE_FACTOR)
+                                    ? other
+                                    : null);
+                    return quicker.get() != null;
+                });
+        line.put(first.node(), name, prefix, requireNonNull(content), patience).whenComplete((_, failed) -> {
+            put.end(failed == null);
+            Replica next = quicker.get();
+            if (failed != null && next != null) {
+                sendFirstTo(next, /* mayMove= */ false);
+            } else {
+                sendToTheRest(failed == null ? first : null);
+            }
+        });
     }
 
     private boolean isBehind(Replica holder) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a client has lately seen of one store node. It steers requests, and never decides an outcome. */
 final class Replica {
@@ -18,9 +19,13 @@ final class Replica {
 
     private static final long STALL_MEMORY_NANOS = 10_000_000_000L;
 
+    private record Timed(int bytes, long tookNanos, long endNanos) {}
+
     private final NodeConfig node;
     private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
     private final AtomicLong[] heldBytes = {new AtomicLong(), new AtomicLong()};
+    private final AtomicLong firstPutBytes = new AtomicLong();
+    private volatile @Nullable Timed lastPut;
     private boolean probing;
     private int skipped;
     private volatile boolean consulted = true;
@@ -103,6 +108,40 @@ final class Replica {
 
     boolean hasRoomForUploads() {
         return roomForUploads;
+    }
+
+    /** A large put that goes to this node before any other has the object. */
+    final class FirstPut {
+        private final int bytes;
+        private final long startNanos = System.nanoTime();
+
+        private FirstPut(int bytes) {
+            this.bytes = bytes;
+            firstPutBytes.addAndGet(bytes);
+        }
+
+        void end(boolean isSaved) {
+            firstPutBytes.addAndGet(-bytes);
+            long now = System.nanoTime();
+            lastPut = isSaved ? new Timed(bytes, now - startNanos, now) : null;
+        }
+    }
+
+    FirstPut beginFirstPut(int bytes) {
+        return new FirstPut(bytes);
+    }
+
+    /** What it has still to take of this client's bulk puts. */
+    long owedBulkBytes() {
+        return firstPutBytes.get() + trailingBytes(Lane.BULK).get();
+    }
+
+    /** To judge by its last one if that is recent, and otherwise by whether it is idle. */
+    boolean wouldTakeFirstPutWithin(int bytes, long millis) {
+        Timed last = lastPut;
+        return last != null && System.nanoTime() - last.endNanos() < STALL_MEMORY_NANOS
+                ? last.tookNanos() * Math.max(1, (double) bytes / last.bytes()) < millis * 1e6
+                : owedBulkBytes() == 0;
     }
 
     /** The bytes of puts that have been answered, and that this node is still to take. */
