@@ -21,9 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,10 +41,15 @@ class CutFilesTest extends ApiContract {
             + IntStream.range(0, ROWS)
                     .mapToObj(row -> "k" + row + "," + "n".repeat(1000) + "\n")
                     .collect(Collectors.joining());
+    private static final Pattern PART = Pattern.compile("^PUT (\\S+/parts/(\\d+)) ");
     private static final UploadOptions KEYED = UploadOptions.DEFAULT.idempotencyKey("nightly");
 
     private final ServerSocket proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    private final AtomicInteger parts = new AtomicInteger();
+
+    /** Each once, though a builder that is short of room may have it sent again. */
+    private final Set<String> parts = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger wholeFiles = new AtomicInteger();
 
     CutFilesTest() throws IOException {}
 
@@ -55,7 +64,7 @@ class CutFilesTest extends ApiContract {
         AtomicLong sentBytes = new AtomicLong();
         Csv file = Csv.of(Files.writeString(folder.resolve("prices.csv"), FILE)).reportingTo(sentBytes::set);
         UploadResult first = prices.replace(file, KEYED);
-        assertThat(parts).hasValue(4);
+        assertThat(parts).hasSize(4);
         assertThat(sentBytes).hasValue(FILE.length());
         assertHasFile();
         prices.delete("k1");
@@ -69,7 +78,7 @@ class CutFilesTest extends ApiContract {
                         RefusedException.class,
                         refused -> assertThat(refused.code()).isEqualTo("idempotency_key_reused"));
         assertThat(prices.replace(file).json().required("repeat").asBoolean()).isTrue();
-        assertThat(parts).hasValue(4);
+        assertThat(parts).hasSize(4);
     }
 
     @Test
@@ -85,7 +94,8 @@ class CutFilesTest extends ApiContract {
     void connectionThatIsCutCostsOnlyItsPart() {
         assertThat(behindProxy(part -> part == 3).replace(Csv.of(FILE)).version())
                 .isEqualTo(1);
-        assertThat(parts).hasValue(5);
+        assertThat(parts).hasSize(4);
+        assertThat(wholeFiles).hasValue(0);
         assertHasFile();
     }
 
@@ -97,7 +107,7 @@ class CutFilesTest extends ApiContract {
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining("Line " + (ROWS + 2));
         }
-        assertThat(parts).hasValue(8);
+        assertThat(parts).hasSize(8);
     }
 
     @Test
@@ -116,7 +126,7 @@ class CutFilesTest extends ApiContract {
                             RefusedException.class,
                             refused -> assertThat(refused.code()).isEqualTo("conflict"));
         }
-        assertThat(parts).hasValue(4);
+        assertThat(parts).hasSize(4);
     }
 
     @Test
@@ -127,7 +137,7 @@ class CutFilesTest extends ApiContract {
         prices.put("k5", Map.of("note", "edited"));
         UploadResult result = prices.replace(
                 Csv.of("\uFEFFPrices\r\n" + FILE.replace(",", ";").replace("\n", "\r\n")), begun);
-        assertThat(parts).hasValue(4);
+        assertThat(parts).hasSize(4);
         assertThat(List.of(
                         result.rows(), result.json().at("/skipped_lines/count").asLong(0)))
                 .containsExactly((long) ROWS, 1L);
@@ -144,7 +154,8 @@ class CutFilesTest extends ApiContract {
                         .collect(Collectors.joining());
         Table prices = behindProxy(_ -> false);
         assertThat(prices.replace(Csv.of(file)).rows()).isEqualTo(ROWS);
-        assertThat(parts).hasPositiveValue();
+        assertThat(parts).isNotEmpty();
+        assertThat(wholeFiles).hasPositiveValue();
         assertThat(prices.get("k" + (ROWS - 1)).row().orElseThrow()).containsEntry("note", note);
         assertThat(prices.get("x").row()).isEmpty();
     }
@@ -195,8 +206,10 @@ class CutFilesTest extends ApiContract {
             byte[] buffer = new byte[32 << 10];
             for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
                 to.getOutputStream().write(buffer, 0, length);
-                if (new String(buffer, 0, Math.min(length, 200), ISO_8859_1).contains("/parts/")
-                        && cutsPart.test(parts.incrementAndGet())) {
+                String start = new String(buffer, 0, Math.min(length, 200), ISO_8859_1);
+                wholeFiles.addAndGet(start.contains("/replace HTTP") ? 1 : 0);
+                Matcher part = PART.matcher(start);
+                if (part.find() && parts.add(part.group(1)) && cutsPart.test(Integer.parseInt(part.group(2)))) {
                     return;
                 }
             }

@@ -154,9 +154,10 @@ final class StreamedBody implements Body {
     private void widenIfThereIsRoom() {
         int wider = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
         Budget budget = exchange.capacity.budget();
+        int moreBytes = heldBytes(wider) - heldBytes(pieceBytes);
         if (wider > pieceBytes
-                && budget.usedBytes() < budget.bytes() / 4
-                && exchange.charge().tryAdd(heldBytes(wider) - heldBytes(pieceBytes))) {
+                && budget.usedBytes() + moreBytes < budget.bytes() / 4
+                && exchange.charge().tryAdd(moreBytes)) {
             pieceBytes = wider;
         }
     }
