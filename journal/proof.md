@@ -45,3 +45,21 @@ The model has no changes of voters, no eras and no group of five. Those rest on 
 | **A fingerprint of each object** | Chosen: 8 bytes, beside about 400 that each takes in the heap. The test is exact: all that was confirmed is there |
 
 Its run is in the map too, and here the test is simple, since a store node passes a barrier before it takes writes. A node with proof still waits for the peers that answer, so that `ready` means in a rolling restart what it meant before.
+
+## Runs
+
+Thirteen processes in three zones shared four cores, at 50 edits a second. One zone was killed, and then a process in another was killed and started. One run each, with nobody acting.
+
+| Restarted | Ready after | Longest wait of an edit |
+|---|---|---|
+| A store node | 3.4 s | 3.7 s |
+| One voter, and then the other | 5.5 and 5.0 s | 5.4 and 4.9 s |
+
+The voters' time is nearly all the start of Java and of Ratis. Three processes with every role, which saturated four cores under the checker, took 22 and 27 s to take edits again after two or all were killed.
+
+## Tests that changed
+
+| Test | Was | Is |
+|---|---|---|
+| `PointerGroup.stop`, the majority and total kills of `PointerFaultTest`, and a restart in `StoreRemovalTest` | A restart | A reboot, which drops the proof, so they test what they did. Restarts with proof have tests of their own |
+| `PointerFaultTest`'s counter | The revision is the increments plus the cold starts | And the joins |

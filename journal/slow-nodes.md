@@ -37,3 +37,42 @@ While the pointer service or the store was down, a restarted serving node answer
 | **Ask a peer whose a token is and where a table is, and forward** | Chosen. The node holds no state that could be old, and it polls for revocations as any node does that is cut off |
 
 So if every copy of a table restarts during such an outage, that table is unavailable until it ends.
+
+## Runs
+
+Thirteen processes on four cores, at 100 edits a second, one run each.
+
+| Slow | Shown after | Edits' median before, and after that | Well again after |
+|---|---|---|---|
+| The leader | 8.7 s | 1.6 s, 55 ms | 6.5 s |
+| A committer, to which the clients went on sending half of their edits | 5.6 s | 0.8 s, 0.3 s | 6.1 s |
+
+A serving node that was started with all pointer nodes down forwarded its first lookup 4.1 s after its launch.
+
+## Clients that resend without a bound
+
+One node with every role, on two cores, was frozen for 4 s. Its clients gave up after 1 s, closed the connection, and sent again. Each row is one run, and adds to the row before.
+
+| | 2,000 edits a second, which is over half of what the node can do | 1,200 |
+|---|---|---|
+| As it was | No edit answered in the remaining 20 s | Next to none for 17 s, and still 15 s behind at the end (release 0.2.0) |
+| A limit on the edits in hand, which narrows as clients give up; edits whose client has gone are dropped | About 900 a second were answered, and the backlog grew | |
+| At most 256 accepted connections wait for an event loop | About 2,000 a second were answered, but the backlog didn't shrink | Caught up 5 s after the freeze |
+
+The first guess was that the committer's queue was at fault. But the task thread was idle. The acceptor took connections faster than the event loop read them, so each request was dead before it could even be refused.
+A fixed limit on edits would refuse patient clients in every election, so the limit moves only when clients give up. Lookups and uploads are not shed in this way.
+
+## New processes
+
+One node with every role, on four cores, given 2,000 edits a second as soon as it was ready. Two runs each, beside the load's generator.
+
+| | Ready after | Median wait in the first 3 s |
+|---|---|---|
+| As it is | 3.9 to 5.1 s (four runs) | 0.15 to 1.0 s |
+| The JDK's ahead-of-time cache, trained on that load | 3.0, 3.6 s | 0.5, 0.8 s |
+| The optimizing compiler at niceness 10 | 3.8, 4.7 s | 0.08, 0.09 s |
+| Both | 3.3, 3.5 s | 0.06, 1.4 s |
+| No optimizing compiler | 3.5, 3.7 s | 0.02, 0.03 s |
+
+That compiler uses 12 to 16 s of processor time in the first 14 s, with the cache or without. The cache takes a quarter off the start, but needs a training run of 25 s and 69 MB for each JDK and collector, so it can't ship in a release.
+Lowering the compiler's priority looks better, but the runs disagree, and its cost to a replace wasn't timed. Neither was built in.

@@ -348,6 +348,11 @@ final class Exchange {
         }
     }
 
+    /** On the event loop, after what it is reading now. */
+    void afterReads(Runnable action) {
+        context.runOnContext(_ -> action.run());
+    }
+
     /** Adds to what frees the body's resources when the reply is sent. */
     void onReply(Runnable action) {
         Runnable earlier = cleanUp;

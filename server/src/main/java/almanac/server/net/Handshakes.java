@@ -11,6 +11,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +65,25 @@ final class Handshakes {
 
     @ChannelHandler.Sharable
     private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private static final int MOST_UNSEEN = 256;
+
+        /**
+         * Counts the connections that no event loop has got to. The rest wait in the kernel's bounded queue, or in a flood each
+         * would be read only after its client had given up.
+         */
+        private final Semaphore room = new Semaphore(MOST_UNSEEN);
+
         @Override
-        public void channelRead(ChannelHandlerContext context, Object accepted) {
+        public void channelRead(ChannelHandlerContext context, Object accepted) throws InterruptedException {
+            // Not for ever, since the loops may be closing.
+            boolean isCounted = room.tryAcquire(1, TimeUnit.SECONDS);
             context.fireChannelRead(accepted);
             Channel channel = (Channel) accepted;
             // By now it has its event loop, which sets its handlers up before it runs this.
-            channel.eventLoop().execute(() -> watch(channel));
+            channel.eventLoop().execute(() -> {
+                room.release(isCounted ? 1 : 0);
+                watch(channel);
+            });
         }
     }
 
