@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Hashing keys while rows arrive](index-while-rows-arrive.md)
 - [Copies that answer from packed blocks](blocks.md)
 - [Shards: the file's side](shards.md)
+- [Shards: lookups, and the rule of `auto`](shard-lookups.md)
 - [Making a table's past cheap](aged-tables.md)
 - [Differences: a replace that costs what it changes](differences.md)
 - [Folds: rewriting a file in the background](folds.md)

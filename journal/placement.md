@@ -13,3 +13,50 @@ once the others have caught up. So a balancer that dies in the middle leaves not
 
 A table gets a copy for each 500,000 keys a second, and gives it up at half that. Its peak fades by 2% every 5 s, since a
 burst shouldn't ship 9 GB back and forth. A serving node counts as lost after 5 minutes, which is longer than a reboot.
+
+## Shards
+
+A model did the work from here on, and wrote it up.
+
+The holders of a file must be known while it arrives, before its number of shards is in the table's pointer, and the old file must answer until the swap.
+
+| Option | |
+|---|---|
+| A set of stripes for each node, whatever the file | One list serves any number of shards. But a node that is chosen for the next file would at once load its part of the present one, and a whole file would be on every node |
+| The next holders in the upload's record | They would not be in the placement, so the feed wouldn't send them the table's commits, and they would load its edits only after the swap |
+| **A `Sharding` for each number of shards in use, in the placement** | Chosen. The first is the present file's, and the swap that changes the number reorders them. A replace with the same number writes no placement at all |
+
+No answer depends on the two records agreeing. A file whose number has no sharding uses the present one, widened to cover it. So a restore, a recovery or a balancer that
+prunes too early can cost a late load, and nothing else. A placement without shards has the same bytes as in 0.2.0, so its `settings_tag` is unchanged.
+
+The balancer places each shard as it would a table. That reused all of `Moves`. Its price is that moves break up the neighbouring shards that a node was dealt, so lookups
+ask more nodes after many moves.
+
+The first way of dealing started each round of copies at the emptiest node. Of 16 shards on 4 nodes with 3 copies, one node got 14 where 12 was even. Going on with the
+node that ended the last round is exact. Where the nodes divide into teams with no higher maximum, as 16 shards on 20 nodes do into six, a team holds the very same shards.
+
+## Disks and memory
+
+| Option | |
+|---|---|
+| Reserve room in the map at an upload's opening | The size isn't known then, and other programs share the disk |
+| Refuse by the nodes' reported free bytes | They lag behind files that are being deleted, so a nightly replace would be refused now and then for no reason |
+| **Try, and believe a holder that fails** | Chosen. Reported figures only steer the first choice and the choice of a stand-in. A holder that ran out of room is asked again with the index, when the size is known |
+
+An upload is refused only if some shard fits on no live node. With one holder it commits, and the others follow when they can: refusing would let one full disk stop a table's uploads.
+
+Memory scales a node's load in steps of two, since the free memory of nodes that are alike goes up and down. With a finer scale they would trade copies for ever.
+
+On one machine, with six serving nodes on disks of 150 MB, two copies and 200 lookups of 10 keys a second, all checked:
+
+| Step | Result |
+|---|---|
+| 9M rows, of which a copy takes 177 MiB | 8 shards by `auto`; live 0.1 s after the reply |
+| A replace of the same size | Live with the reply |
+| 27M rows | 507 after 8.6 s. The disks were free again within 8 s |
+| A node drained | 22 s |
+| Another killed, with 20 s until it counts as lost | Its shards had their copies again after 22 s |
+| 16,159 lookups throughout | None failed, none was stale or wrong |
+
+The drain was slow because a node that gains one shard loads all of its shards anew, beside the old ones, and the balancer had counted only the one. It now counts all.
+Keeping each shard's files apart would make a move cost only that shard. That is not built.
