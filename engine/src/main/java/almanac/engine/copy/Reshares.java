@@ -69,7 +69,8 @@ final class Reshares {
 
     private void run(Copy copy) {
         try {
-            for (long seen = -1; seen != placementOf(copy) && copy.wanted != null; ) {
+            for (long seen = -1;
+                    seen != placementOf(copy) && copy.wanted != null && copy.equals(copies.get(copy.name)); ) {
                 long placement = placementOf(copy);
                 // A load that is under way may have chosen its shards before the change.
                 long generation =

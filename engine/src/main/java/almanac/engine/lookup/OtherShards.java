@@ -125,12 +125,12 @@ final class OtherShards {
         String holder = share.holder();
         Asking rest = all.only(share.places(), holder);
         ShardCall call = rest.call();
-        // It is the quickest, so if it is slow then all are busy or on their disks, and asking twice would make that
-        // worse.
         long startMillis = node.nowMillis();
-        long headStartMillis = Math.min(
-                OtherCopies.HEAD_START_MILLIS,
-                HEAD_START_MILLIS + call.keys().count() / KEYS_PER_MILLI + 2 * delays.of(holder, startMillis));
+        // If even the quickest is slow, all are busy or on their disks, and asking twice would make that worse.
+        long usualMillis = call.keys().count() / KEYS_PER_MILLI + 2 * delays.of(holder, startMillis);
+        long headStartMillis = call.isLight()
+                ? Math.min(OtherCopies.HEAD_START_MILLIS, HEAD_START_MILLIS + usualMillis)
+                : OtherCopies.HEAD_START_MILLIS;
         return Hedged.first(node.scheduler(), FIRST_THEN_OTHERS, headStartMillis, isFirst -> {
             if (isFirst) {
                 return ask(holder, call, startMillis);

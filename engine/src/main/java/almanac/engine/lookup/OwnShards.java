@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budget budget) {
     private static final Schema UNREAD = new Schema(List.of(""), 0);
 
-    /** For a copy that is waking. The asker has tried another by then. */
-    private static final long LOAD_MILLIS = 500;
-
     void start() {
         node.calls().answerAtOnce(ShardCall.TAG, this::answer);
     }
@@ -81,7 +78,6 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
         KeyHash hash = new KeyHash(call.seed());
         StripeSet stripes = StripeSet.of(call.keys(), hash);
         Copy copy = copies.get(call.table());
-        copy = copy != null ? copy : copies.await(call.table(), 0, LOAD_MILLIS);
         IndexedRows held = sets.acquireIfOpen(call.set(), stripes);
         if (held == null) {
             return ShardCall.cannot();

@@ -177,10 +177,14 @@ public final class Balancer {
         Progress progress = new Progress(table, before.count());
         for (int shard = 0; shard < before.count(); shard++) {
             List<String> staying = after.holdersOf(shard);
-            if (losesACopy(before.holdersOf(shard), staying)
-                    && (waitsForUpload(table, before.holdersOf(shard), grounds)
-                            || !progress.haveCaughtUp(staying, shard))) {
-                after = after.with(shard, before.holdersOf(shard));
+            List<String> holders = before.holdersOf(shard);
+            boolean waits = losesACopy(holders, staying)
+                    ? waitsForUpload(table, holders, grounds) || !progress.haveCaughtUp(staying, shard)
+                    : !staying.equals(holders)
+                            && canSpareAnother(was, table, holders, grounds)
+                            && waitsForUpload(table, holders, grounds);
+            if (waits) {
+                after = after.with(shard, holders);
             }
         }
         next = next.with(after);
@@ -192,8 +196,17 @@ public final class Balancer {
         }
     }
 
+    /** Whether a shard is safe without a further holder for now. */
+    private static boolean canSpareAnother(
+            Placement placement, TableName table, List<String> holders, Grounds grounds) {
+        return placement.present().count() > 1
+                && holders.size() >= Math.max(2, placement.copies())
+                && grounds.servers().stream().noneMatch(server -> server.stuck().contains(table.toString()));
+    }
+
     /**
-     * A holder that seems spare may have been added for a file that the others have no room for. An upload can stay open for a
+     * A holder that seems spare may have been added for a file that the others have no room for, and one that gets another shard
+     * would have to stage the file again. An upload can stay open for a
      * day, so it gets only as long as a lost node does.
      */
     private boolean waitsForUpload(TableName table, List<String> holders, Grounds grounds) {

@@ -218,7 +218,7 @@ final class Moves {
         return usable;
     }
 
-    /** Moves the largest tables that narrow the gap from the fullest node to the emptiest. */
+    /** Moves the largest tables that narrow the gap from the fullest node to the emptiest. Shards go last, since they cost more to move. */
     private void level(int limit) {
         Set<String> live = load.keySet().stream().filter(isLive).collect(Collectors.toSet());
         LongSummaryStatistics bytes = live.stream().mapToLong(this::burden).summaryStatistics();
@@ -227,7 +227,8 @@ final class Moves {
             return;
         }
         List<Held> largestFirst = tables.stream()
-                .sorted(Comparator.comparingLong(Held::weight).reversed())
+                .sorted(Comparator.comparing((Held table) -> table.beside().count() > 1)
+                        .thenComparingLong(table -> -table.weight()))
                 .toList();
         for (Held table : largestFirst) {
             List<String> holders = table.placement().holders();

@@ -115,6 +115,25 @@ class ShardMovesTest {
         });
     }
 
+    @Test
+    void aHolderThatSeemsSpareStaysWhileAReplaceIsOpenButNotForGood() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 4, 2);
+            scene.replace("", file(500, "first"));
+            scene.outside.sleep(12_000);
+            scene.open("", file(500, "second"));
+
+            ShardedFileTest.setShards(scene, 8, 1);
+            scene.outside.sleep(5000);
+            assertThat(sharding(scene).shards()).allMatch(holders -> holders.size() == 2);
+
+            scene.cluster.within(
+                    10_000,
+                    "each has one holder",
+                    () -> sharding(scene).shards().stream().allMatch(holders -> holders.size() == 1));
+        });
+    }
+
     static void drain(Scene scene, String node) {
         scene.call(engine -> {
             Catalog catalog = engine.node().catalog();
