@@ -26,6 +26,8 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     /** Large puts in flight. Each more lengthens the queue that edits meet on the store nodes' links. */
     private static final int PUTS_FOR_EACH_NODE = 2;
 
+    private static final int SHORT_PUT_BYTES = 4 << 20;
+
     private volatile Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -38,6 +40,10 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final RangeReads bulkReads;
 
     private final Turns largePuts;
+
+    /** A short upload's one put must not wait behind the many of long ones. */
+    private final Turns shortPuts;
+
     private final ExecutorService sealers = Threads.pool("store-seal", 4);
     private final ExecutorService streams = Threads.pool("store-stream", 16);
 
@@ -54,8 +60,10 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
                 .toList();
         promptReads = new RangeReads(promptGets, Lane.PROMPT, () -> placement);
         bulkReads = new RangeReads(bulkCalls, Lane.BULK, () -> placement);
-        largePuts = new Turns(
-                cluster.spansHosts() ? PUTS_FOR_EACH_NODE * placement.nodes().size() : Integer.MAX_VALUE);
+        int putsAtOnce =
+                cluster.spansHosts() ? PUTS_FOR_EACH_NODE * placement.nodes().size() : Integer.MAX_VALUE;
+        largePuts = new Turns(putsAtOnce);
+        shortPuts = new Turns(putsAtOnce);
         learn(cluster);
         Replica.watch(() -> placement.nodes(), promptGets);
     }
@@ -115,9 +123,10 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
         // Checksums of a small object take microseconds, less than a change of thread.
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
+        Turns turns = content.length <= SHORT_PUT_BYTES ? shortPuts : largePuts;
         return Threads.submit(
                         here ? Runnable::run : sealers, () -> new MajorityPut(line, lane, relief, used, name, content))
-                .thenCompose(put -> here ? put.start() : largePuts.take(put::start));
+                .thenCompose(put -> here ? put.start() : turns.take(put::start));
     }
 
     @Override
