@@ -325,6 +325,18 @@ export function everyday() {
     await see(/must be one of/);
   });
 
+  it("adds a column, whose cells start empty", async () => {
+    await openTable();
+    await tab("Settings");
+    await button("Add a column").click();
+    await page.getByRole("dialog").getByLabel("Name").fill("<i>owner");
+    await button("Add it").click();
+    await button("Change the rule for <i>owner").waitFor();
+    assert.equal((await storedRows())[0], "web-1,core,gold,");
+    await tab("History");
+    await page.getByRole("row", { name: /^2 / }).waitFor();
+  });
+
   it("reads a feed with comments, padding and no header, and shows the new table's key and columns", async () => {
     await visit("#/", writeToken);
     await button("New table").waitFor();

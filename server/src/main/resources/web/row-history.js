@@ -26,6 +26,7 @@ const WORDS = {
   replace: "upload",
   restore: "restore",
   create: "created",
+  columns: "columns added",
   drop: "dropped",
   recover: "recover",
 };

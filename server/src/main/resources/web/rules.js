@@ -1,5 +1,6 @@
 // What new cells of each column must be like: the list on the Settings tab, and the dialog that changes one column's.
 
+import { addColumn } from "./add-column.js";
 import { hasCode, write } from "./api.js";
 import { confirm } from "./dialogs.js";
 import { actions, aside, button, element, paragraph, plainTable, tableRow } from "./dom.js";
@@ -61,6 +62,7 @@ export function rulesCard(table, description) {
     "card stack",
     paragraph("A file or an edit that breaks a rule is refused. Rows that are there already aren't checked."),
     plainTable(["Column", "Rule", ""], description.columns.map(line)),
+    actions(button("Add a column", () => addColumn(table))),
   );
 }
 
