@@ -46,6 +46,12 @@ A slow sender's frames are smaller than the gap that is worth a request, so such
 
 At first an excerpt didn't tell where its bytes are in memory, so a batch's cache misses didn't overlap. Lookups in digits then took 602 and 489 ns, beside 277 for a whole copy.
 
+## Passing excerpts on
+
+At first every holder fetched from the store. On 20 serving machines and 6 stores, the stores' links then bounded a replace: each sent over 300 MB/s, while the serving nodes sent nothing,
+and the copies lagged by 1.3 to 5.7 s after the last byte. Holders with the same share have the same excerpts, so now one of them cuts each, and the others fetch it from there.
+That leaves the store one pass to send to the holders, where it had three: six nodes on one machine, with three holders of each shard, took 56 MB from the store for a file of 58. Its gain on separate machines has not been measured.
+
 ## Differences stay whole
 
 A holder could skip the files of a difference that lie outside its stripes. But then another node would have to ask it for keys in one state of the file, which every merge changes, and
@@ -85,5 +91,5 @@ The first form opened a whole partition of the index, which for a table of up to
 ## What is left
 
 - A dry run's duplicates are found by one builder, which opens all of the new file.
-- Holders never pass excerpts to each other, so the store sends a pass of the table for each copy.
+- A copy that loads outside an upload fetches its excerpts from the store, unless its share has more than three holders.
 - A node whose share changes could cut most of the new excerpts from its old ones.

@@ -78,12 +78,12 @@ public final class Tables {
 
     public record Listed(String name, long version) {}
 
-    /** Unless it is {@code whole}, its {@code rows} are those of its shards. {@code matches} is null if the copy couldn't be checked. */
+    /** Its {@code rows} are those of its {@code stripes}. {@code matches} is null if the copy couldn't be checked. */
     public record CopyCheck(
             String node,
             long version,
             long rows,
-            boolean whole,
+            StripeSet stripes,
             @Nullable Boolean matches) {}
 
     public record Inspection(Table table, List<CopyCheck> copies) {}
@@ -276,10 +276,9 @@ public final class Tables {
                 }
                 Census.Report stored =
                         requireNonNull(expected.get(copy.version())).of(copy.version(), copy.stripes());
-                checks.add(new CopyCheck(
-                        holder, copy.version(), copy.rows(), copy.stripes().isAll(), copy.equals(stored)));
+                checks.add(new CopyCheck(holder, copy.version(), copy.rows(), copy.stripes(), copy.equals(stored)));
             } catch (AlmanacException e) {
-                checks.add(new CopyCheck(holder, 0, 0, false, null));
+                checks.add(new CopyCheck(holder, 0, 0, StripeSet.NONE, null));
             }
         }
         return new Inspection(table, checks);

@@ -378,11 +378,12 @@ final class Cases {
                 "too long a name",
                 REFUSED,
                 (tenant, _) -> create(tenant, "k", List.of("k")).with("table", text(0, Largest.NAME_CHARS + 1)));
-        add(
-                "configureTable",
-                "the most copies",
-                SERVED,
-                (tenant, id) -> tenant.narrow().request(id).json(Map.of("copies", 5)));
+        add("configureTable", "the most copies and shards", SERVED, (tenant, id) -> {
+            Request request = tenant.narrow().request(id);
+            return new Request(
+                            request.operation(), tenant.cluster().asAdmin(id).token(), request.values(), request.body())
+                    .json(Map.of("copies", 1000, "shards", 256));
+        });
         add(
                 "addColumns",
                 "one column",

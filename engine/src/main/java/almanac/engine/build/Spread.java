@@ -67,16 +67,22 @@ final class Spread {
     }
 
     private final Predicate<String> isLive;
+    private final int mostFromStore;
     private final List<Piece> pieces = new ArrayList<>();
     private final Map<String, Holder> holders = new TreeMap<>();
 
     Spread(Predicate<String> isLive) {
+        this(isLive, LateRoutes.FEW_COPIES);
+    }
+
+    /** If no more nodes than {@code mostFromStore} want a file, they all fetch it from the store. */
+    Spread(Predicate<String> isLive, int mostFromStore) {
+        this.mostFromStore = mostFromStore;
         this.isLive = isLive;
     }
 
-    /** @param isAlike whether they all want the whole file, and so can give it to each other */
-    void add(FileRef file, List<String> wantedBy, boolean isAlike) {
-        Piece piece = new Piece(file, isAlike && wantedBy.size() > LateRoutes.FEW_COPIES);
+    void add(FileRef file, List<String> wantedBy) {
+        Piece piece = new Piece(file, wantedBy.size() > mostFromStore);
         for (String id : wantedBy) {
             // A holder that joins halfway wants the earlier files too.
             if (!holders.containsKey(id)) {

@@ -2,6 +2,7 @@ package almanac.engine.build;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.copy.StagedFiles.Index;
 import almanac.engine.copy.StagedFiles.Stage;
@@ -26,6 +27,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Has a table's copies fetch large files before the swap that brings them in. It is only a prefetch: a copy that misses
@@ -49,7 +52,11 @@ public final class Staging {
     private final PointerStore.Condition guard;
     private final Shards likely;
     private final Set<FileRef> sent = new LinkedHashSet<>();
-    private final Spread spread;
+    private final Spread whole;
+
+    /** For each share of a file in shards. The store sends an excerpt once, and the nodes with that share pass it on. */
+    private final Map<StripeSet, Spread> teams = new LinkedHashMap<>();
+
     private final Signal ended = new Signal();
     private long seed;
     private final List<FileRef> offered = new ArrayList<>();
@@ -76,7 +83,7 @@ public final class Staging {
         this.node = node;
         this.table = table;
         this.guard = guard;
-        this.spread = new Spread(this::isAwaited);
+        this.whole = new Spread(this::isAwaited);
     }
 
     /** Adds a row file of an upload that is still arriving, once it is clear that the table will be made of row files. */
@@ -103,7 +110,8 @@ public final class Staging {
         seed = tableSeed;
         if (areFilesNew) {
             splitInto(set.shards());
-            add(set.files());
+            // Other builders have staged their parts, and passing each of those round again would only take time.
+            add(shards == 1 ? set.files() : List.copyOf(offered));
             await();
         }
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
@@ -136,10 +144,12 @@ public final class Staging {
         for (FileRef file : files) {
             if (file.address() instanceof Address.Stored && sent.add(file)) {
                 bytes += file.length();
-                if (file.isRowFile()) {
-                    spread.add(file, node.holders().sharding(table, shards).holders(), shards == 1);
+                if (!file.isRowFile()) {
+                    whole.add(file, node.holders().all(table));
+                } else if (shards == 1) {
+                    whole.add(file, node.holders().sharding(table, 1).holders());
                 } else {
-                    spread.add(file, node.holders().all(table), true);
+                    addToTeams(file);
                 }
             }
         }
@@ -156,24 +166,40 @@ public final class Staging {
         await(BRIEF_MILLIS);
     }
 
+    private void addToTeams(FileRef file) {
+        Sharding sharding = node.holders().sharding(table, shards);
+        sharding.holders().stream()
+                .collect(Collectors.groupingBy(
+                        holder -> StripeSet.ofShards(sharding.shardsOf(holder), shards),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .forEach((share, holders) -> teams.computeIfAbsent(share, _ -> new Spread(this::isAwaited, 1))
+                        .add(file, holders));
+    }
+
+    private List<Spread> spreads() {
+        return Stream.concat(Stream.of(whole), teams.values().stream()).toList();
+    }
+
     /** With another number, the row files so far are staged again. */
     private void splitInto(int count) {
         if (count != shards) {
             shards = count;
             List<FileRef> again = sent.stream().filter(FileRef::isRowFile).toList();
             again.forEach(sent::remove);
-            spread.giveUp();
+            spreads().forEach(Spread::giveUp);
             add(again);
         }
     }
 
     private void await(long slackMillis) {
         long deadline = node.nowMillis() + slackMillis + bytes / BYTES_PER_MILLI;
-        BooleanSupplier over = () -> !spread.isProgressingSince(node.nowMillis() - STALL_MILLIS);
+        BooleanSupplier over = () ->
+                spreads().stream().noneMatch(spread -> spread.isProgressingSince(node.nowMillis() - STALL_MILLIS));
         while (!ended.awaitUntil(node.scheduler(), over, 100) && node.nowMillis() < deadline) {
             dispatch();
         }
-        spread.giveUp();
+        spreads().forEach(Spread::giveUp);
         awaitIndexes(() -> false);
         indexing.clear();
     }
@@ -198,6 +224,10 @@ public final class Staging {
     }
 
     private void dispatch() {
+        spreads().forEach(this::dispatch);
+    }
+
+    private void dispatch(Spread spread) {
         for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
             FileRef file = fetch.piece().file;
             StripeSet stripes =
@@ -212,7 +242,7 @@ public final class Staging {
             node.scheduler().start("stage", () -> {
                 boolean arrived = node.await(reply);
                 spread.ended(fetch, arrived, node.nowMillis());
-                dispatch();
+                dispatch(spread);
                 ended.raise();
             });
         }

@@ -45,6 +45,15 @@ public final class Holders {
         return placement(table).present().holders();
     }
 
+    /** Those that hold the very same rows of the present file as a node, and so have the same files. */
+    public List<String> withShareOf(TableName table, String node) {
+        Sharding present = placement(table).present();
+        List<Integer> own = present.shardsOf(node);
+        return present.holders().stream()
+                .filter(other -> present.count() == 1 || present.shardsOf(other).equals(own))
+                .toList();
+    }
+
     /** Whether some shard of the present file has no live holder. */
     public boolean lacksAShard(TableName table) {
         return placement(table).present().shards().stream()

@@ -40,7 +40,7 @@ public final class LateRoutes {
 
     /** For this node's copy of a table. */
     SequencedMap<FileRef, Route> plan(TableName table, List<FileRef> files) {
-        List<String> nodes = files.stream().anyMatch(LateRoutes::isData) ? holders.ofFile(table) : List.of();
+        List<String> nodes = files.stream().anyMatch(LateRoutes::isData) ? holders.withShareOf(table, self) : List.of();
         return plan(files, self, nodes, isLive, random);
     }
 

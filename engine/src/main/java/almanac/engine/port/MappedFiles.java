@@ -44,7 +44,12 @@ public interface MappedFiles {
             List<String> partners, String name, long expectedBytes, Consumer<Output> content);
 
     /** Maps what {@link #make} once wrote under that name. Fails, with nothing to release, unless it passes as for {@link #open}. */
-    CompletableFuture<MemorySegment> find(String name);
+    default CompletableFuture<MemorySegment> find(String name) {
+        return find(name, List.of(), 0);
+    }
+
+    /** As {@link #find}, and failing that fetches it from the first of these serving nodes that has {@link #makeWith made} it. */
+    CompletableFuture<MemorySegment> find(String name, List<String> neighbours, long expectedBytes);
 
     /** As {@link #release(FileRef)}, for a file that was made or found. */
     void release(String name);

@@ -14,6 +14,7 @@ import almanac.format.rows.RowFile;
 import almanac.format.rows.Source;
 import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The row files that a node has on its disk, each whole or as an {@link Excerpt} of some stripes. Tasks only. */
@@ -70,21 +71,25 @@ final class OpenRowFiles {
         });
     }
 
-    /** Each call is matched by one {@link #release}, even if the future fails. An excerpt always comes from the store. */
+    /** Each call is matched by one {@link #release}, even if the future fails.  */
     CompletableFuture<MemorySegment> acquire(Kept kept, KeyHash hash, MappedFiles.Route route) {
         return mapped.acquire(
                 kept,
                 () -> kept.stripes().isAll()
                         ? disk.openRows(kept.file(), hash, route)
-                        : scheduler.spawn(() -> foundOrFetched(kept)));
+                        : scheduler.spawn(() -> foundOrFetched(kept, route)));
     }
 
     void release(Kept kept) {
         mapped.release(kept);
     }
 
-    private MemorySegment foundOrFetched(Kept kept) {
-        MemorySegment found = scheduler.await(disk.find(kept.name()).exceptionally(_ -> null));
+    private MemorySegment foundOrFetched(Kept kept, MappedFiles.Route route) {
+        MemorySegment found = scheduler.await(disk.find(
+                        kept.name(),
+                        route.neighbours(),
+                        kept.stripes().partOf(kept.file().length()))
+                .exceptionally(_ -> null));
         Permits turns = kept.stripes().count() <= THIN_STRIPES ? thinExcerpts : excerpts;
         return found != null ? found : turns.with(() -> fetch(kept));
     }
@@ -101,6 +106,6 @@ final class OpenRowFiles {
                 kept.file(),
                 () -> new ExcerptWriter(
                         kept.file(), kept.stripes(), ranges, store.isDear() ? DEAR_GAP_BYTES : GAP_BYTES));
-        return scheduler.await(disk.make(kept.name(), excerpt.bytes(), excerpt::write));
+        return scheduler.await(disk.makeWith(List.of(), kept.name(), excerpt.bytes(), excerpt::write));
     }
 }

@@ -73,7 +73,7 @@ class SpreadTest {
         int step = 0;
         for (; step < FILES || spread.isProgressingSince(step * STEP_MILLIS - 2 * Spread.PATIENCE_MILLIS); step++) {
             if (step < FILES) {
-                spread.add(new FileRef(new Address.Stored(Address.Kind.BASE, 1, step), 1000, 0, 1, 0), holders, true);
+                spread.add(new FileRef(new Address.Stored(Address.Kind.BASE, 1, step), 1000, 0, 1, 0), holders);
             }
             fetches.addAll(spread.next(step * STEP_MILLIS));
             fetches.removeIf(fetch -> stuck.contains(fetch.holder()));

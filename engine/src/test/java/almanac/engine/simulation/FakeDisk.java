@@ -48,6 +48,7 @@ final class FakeDisk implements MappedFiles {
     boolean losesShelved;
     private long lastSlot;
     int readsElsewhere;
+    int neighboursAsked;
     long spilledBytes;
 
     private long slowNanos;
@@ -106,6 +107,7 @@ final class FakeDisk implements MappedFiles {
 
     @Override
     public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
+neighboursAsked += route.neighbours().size();
         return load(nameOf(file), () -> {
             byte[] stored = download(file);
             file.verify(MemorySegment.ofArray(stored));
@@ -131,7 +133,8 @@ final class FakeDisk implements MappedFiles {
     }
 
     @Override
-    public CompletableFuture<MemorySegment> find(String name) {
+    public CompletableFuture<MemorySegment> find(String name, List<String> neighbours, long expectedBytes) {
+        neighboursAsked += neighbours.size();
         return load(name, () -> {
             throw new MissingObjectException(name);
         });

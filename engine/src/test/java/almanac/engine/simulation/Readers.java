@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
@@ -17,6 +18,7 @@ import almanac.engine.protocol.Edit;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
+import almanac.format.rows.StripeSet;
 import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -194,14 +196,13 @@ final class Readers {
         return read("inspect", ledger, 0, engine -> engine.tables().inspect(ledger.name), inspection -> {
             for (Tables.CopyCheck copy : inspection.copies()) {
                 if (copy.matches() != null) {
-                    long rows = ledger.at(copy.version()).rows().size();
-                    assertThat(copy)
-                            .isEqualTo(new Tables.CopyCheck(
-                                    copy.node(),
-                                    copy.version(),
-                                    copy.whole() ? rows : Math.min(rows, copy.rows()),
-                                    copy.whole(),
-                                    true));
+                    // Only a story with shards may have a copy that lacks any.
+                    StripeSet stripes = work.cluster.settings.defaultShards() == null ? StripeSet.ALL : copy.stripes();
+                    long rows = ledger.at(copy.version()).rows().keySet().stream()
+                            .filter(key ->
+                                    stripes.holds(inspection.table().hash().of(key.getBytes(UTF_8))))
+                            .count();
+                    assertThat(copy).isEqualTo(new Tables.CopyCheck(copy.node(), copy.version(), rows, stripes, true));
                 }
             }
         });

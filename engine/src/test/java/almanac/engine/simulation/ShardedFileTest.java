@@ -7,6 +7,7 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Tables;
+import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
@@ -59,7 +60,7 @@ class ShardedFileTest {
             assertThat(copies)
                     .hasSize(3)
                     .allMatch(copy -> Boolean.TRUE.equals(copy.matches()))
-                    .anyMatch(copy -> !copy.whole());
+                    .anyMatch(copy -> !copy.stripes().isAll());
             assertThat(copies.stream().mapToLong(Tables.CopyCheck::rows).sum()).isEqualTo(2000);
             scene.settle();
         });
@@ -80,6 +81,26 @@ class ShardedFileTest {
             }
             assertThat(scene.front.files).isEmpty();
             scene.settle();
+        });
+    }
+
+    @Test
+    void ofTheHoldersWithOneShareOnlyOneIsSentToTheStore() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 2, 2);
+            scene.replace("", file(1000, "first"));
+
+            Sharding sharding = scene.call(engine -> engine.node().holders().sharding(TABLE, 2));
+            long followers = sharding.holders().size()
+                    - sharding.holders().stream()
+                            .map(sharding::shardsOf)
+                            .distinct()
+                            .count();
+            assertThat(followers).isPositive();
+            assertThat(scene.cluster.with(Role.SERVE).stream()
+                            .mapToLong(machine -> machine.disk.neighboursAsked)
+                            .sum())
+                    .isEqualTo(followers * fileOf(scene).rowSet().files().size());
         });
     }
 

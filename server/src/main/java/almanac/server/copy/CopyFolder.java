@@ -195,9 +195,13 @@ public final class CopyFolder implements MappedFiles {
     }
 
     @Override
-    public CompletableFuture<MemorySegment> find(String name) {
+    public CompletableFuture<MemorySegment> find(String name, List<String> sources, long expectedBytes) {
         return load(name, downloads.first(), path -> {
             MemorySegment kept = keptMade(path, Offer.AS_IT_IS, _ -> {});
+            if (kept == null) {
+                kept = fromNeighbours(
+                        sources, name, Integer.MAX_VALUE, path, transfer -> copyMade(path, expectedBytes, transfer));
+            }
             if (kept == null) {
                 throw new MissingObjectException(name);
             }

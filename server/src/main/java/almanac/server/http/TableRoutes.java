@@ -214,7 +214,7 @@ final class TableRoutes {
             reply.put(
                     "layers",
                     found.table().layers().stream().map(TableRoutes::layer).toList());
-            reply.put("copies", found.copies());
+            reply.put("copies", found.copies().stream().map(TableRoutes::check).toList());
             return Reply.json(reply);
         });
     }
@@ -245,6 +245,13 @@ final class TableRoutes {
             reply.put("source", deliveries.source().isEmpty() ? null : deliveries.source());
         }
         return reply;
+    }
+
+    private static Map<String, Object> check(Tables.CopyCheck copy) {
+        Map<String, Object> check = fields("node", copy.node(), "version", copy.version(), "rows", copy.rows());
+        check.put("whole", copy.stripes().isAll());
+        check.put("matches", copy.matches());
+        return check;
     }
 
     private static Map<String, Object> shape(Table table) {

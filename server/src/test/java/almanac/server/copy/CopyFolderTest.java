@@ -144,6 +144,26 @@ class CopyFolderTest {
     }
 
     @Test
+    void madeFileComesFromTheFirstNeighbourThatSendsItSound() throws IOException {
+        copies(NOBODY, 0)
+                .make("excerpt/1", CONTENT.length, output -> output.write(CONTENT, CONTENT.length))
+                .join();
+        byte[] sound = Files.readAllBytes(onlyFile());
+        Files.delete(onlyFile());
+        byte[] flipped = sound.clone();
+        flipped[1] ^= 1;
+        CopyFolder copies = copies(
+                (node, _, _, sink) -> sink.accept(0, ByteBuffer.wrap(node.equals("sound") ? sound : flipped)), 0);
+
+        assertThatThrownBy(copies.find("excerpt/2", List.of("sound"), 1)::join)
+                .hasCauseInstanceOf(MissingObjectException.class);
+        assertThat(copies.find("excerpt/1", List.of("damaged", "sound"), 1)
+                        .join()
+                        .toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
+    }
+
+    @Test
     void restartChecksOnlyTheEndOfAMadeFileButItsNextOpeningAllOfIt() throws IOException {
         copies(NOBODY, 0)
                 .make("index/1", 1000, output -> output.write(new byte[1000], 1000))
