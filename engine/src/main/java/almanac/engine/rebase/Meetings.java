@@ -77,6 +77,9 @@ final class Meetings {
 
     private void holdOne(Batch batch) {
         if (isLeftByReplace(batch.entry)) {
+            if (mode == Round.Mode.AGAIN) {
+                putBack(batch);
+            }
             return;
         }
         if (mode == Round.Mode.RETRACT) {
@@ -123,6 +126,14 @@ final class Meetings {
         if (lists) {
             listing.add(batch, rule);
         }
+    }
+
+    /** Another merge has emptied the entry since the earlier rounds met it, so what they made of it must go. */
+    private void putBack(Batch batch) {
+        batch.meet(rule);
+        add(edits, batch, batch.entry);
+        add(notes, batch, batch.notes.exists() ? batch.notes : rule.notes());
+        listing.hide(batch);
     }
 
     /** What a repeat settles from before its tenure comes back with an undo anyway. */

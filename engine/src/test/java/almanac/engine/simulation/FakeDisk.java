@@ -107,7 +107,7 @@ final class FakeDisk implements MappedFiles {
 
     @Override
     public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
-neighboursAsked += route.neighbours().size();
+        neighboursAsked += route.neighbours().size();
         return load(nameOf(file), () -> {
             byte[] stored = download(file);
             file.verify(MemorySegment.ofArray(stored));

@@ -67,24 +67,47 @@ class FeedsTest {
             Scene.OpenUpload merge = scene.open(MERGE, "id,a", "k0,merged");
             scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k0"));
             scene.replace("", file(30, "2"));
-            Network.Hold commit =
-                    scene.network.holdRequests(message -> message.what().startsWith("Write")
-                            && scene.cluster.pointers.names(Upload.FAMILY).stream()
-                                    .anyMatch(id -> scene.cluster
-                                                    .pointers
-                                                    .get(Upload.FAMILY, id)
-                                                    .progress()
-                                                    .state()
-                                            != Upload.State.OPEN));
-            CompletableFuture<UploadResult> result = scene.outside.spawn(merge::finish);
-            scene.cluster.within(5000, "the builder's rounds are done", () -> commit.count() > 0);
-            commit.stop();
 
-            scene.put("k0", "a=late");
-            commit.release();
+            UploadResult result = finishAround(scene, merge, () -> scene.put("k0", "a=late"));
 
-            assertThat(scene.outside.await(result).edits().rebased()).isEqualTo(1);
+            assertThat(result.edits().rebased()).isEqualTo(1);
         });
+    }
+
+    @Test
+    void mergeBringsNoEditBackThatAnotherMergeEndedAfterAReplace() {
+        Scene.aged(scene -> {
+            scene.replace("", "id,a,b", "k,1,1");
+            scene.patch("k", "a=early");
+            Scene.OpenUpload merge = scene.open(MERGE + "&on_clash=file", "id,a,b", "k,slow,slow");
+            scene.patch("k", "b=late");
+            scene.replace("", "id,a,b", "k,1,1", "other,1,1");
+
+            UploadResult result = finishAround(
+                    scene, merge, () -> scene.replace(MERGE + "&overwrite_edits=true", "id,a,b", "k,quick,quick"));
+
+            assertThat(scene.rows()).containsExactly("k,slow,slow", "other,1,1");
+            assertThat(result.edits().rebased()).isZero();
+        });
+    }
+
+    /** Something happens between the builder's last round and the commit. */
+    private static UploadResult finishAround(Scene scene, Scene.OpenUpload upload, Runnable meanwhile) {
+        Network.Hold commit =
+                scene.network.holdRequests(message -> message.what().startsWith("Write")
+                        && scene.cluster.pointers.names(Upload.FAMILY).stream()
+                                .anyMatch(id -> scene.cluster
+                                                .pointers
+                                                .get(Upload.FAMILY, id)
+                                                .progress()
+                                                .state()
+                                        != Upload.State.OPEN));
+        CompletableFuture<UploadResult> result = scene.outside.spawn(upload::finish);
+        scene.cluster.within(5000, "the builder's rounds are done", () -> commit.count() > 0);
+        commit.stop();
+        meanwhile.run();
+        commit.release();
+        return scene.outside.await(result);
     }
 
     @Test
