@@ -1,6 +1,6 @@
 # Hashing keys while rows arrive
 
-A model designed and measured this.
+A model designed and measured this. It was [later traced and removed](main-job.md).
 
 **Problem.** With packed rows, all of the index was made after the last byte. In the main job on 32 cores that was 2.0 s with 15 threads at 98%, or 95 ns a row, and then 0.4 s of
 shipping between the three copies. About eight cores idled while the file arrived.

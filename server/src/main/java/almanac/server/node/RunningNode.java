@@ -179,7 +179,7 @@ public final class RunningNode implements AutoCloseable {
                                 // A builder indexes a nightly file's previous one alone, while its sender waits.
                                 Math.clamp(
                                         self.has(Role.SERVE)
-                                                ? Math.min(8, cores * 3 / 4 / Math.max(1, servingHere))
+                                                ? Math.min(8, cores * 5 / 8 / Math.max(1, servingHere))
                                                 : cores / 2,
                                         cluster.spansHosts() ? 4 : 2,
                                         16))),
