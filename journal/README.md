@@ -36,6 +36,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Folds: rewriting a file in the background](folds.md)
 - [Merges, and exports that come back as edits](merges.md)
 - [Merges beside other uploads, and late undos](feeds.md)
+- [Rules, the guard against removals, a feed's figures, and added columns](feed-guards.md)
+- [Authors, and edits that expire](entry-tags.md)
 - [An upload in many small parts](small-parts.md)
 - [Many builders for one upload](many-builders.md)
 - [Midnight: short uploads pass long ones](midnight.md)

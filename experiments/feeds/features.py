@@ -74,7 +74,7 @@ def put(table, first, count, more=lambda key: {}):
 def edits():
     for run in range(-2, 5):
         call("PUT", f"/tables/t{run}", {"key": "k", "columns": ["k", "v"]})
-    show("2,000 single puts", [measured(lambda: [call("PUT", f"/tables/t{run}/rows/{key}", {"v": "1"}) for key in range(2000)]) for run in range(-2, 3)][2:])
+    show("1,000 single puts", [measured(lambda: [call("PUT", f"/tables/t{run}/rows/{key}", {"v": "1"}) for key in range(1000)]) for run in range(-2, 3)][2:])
     show("300,000 puts in batches", [measured(lambda: put(f"t{run}", 0, 300_000)) for run in range(-2, 5)][2:])
 
 
@@ -103,7 +103,7 @@ def expiries():
 
 folder.mkdir(parents=True)
 try:
-    almanac("up", "--dir", folder / "data", "--port", port, "--serving", 1, "--stores", 1, "--pointers", 1)
+    almanac("up", "--dir", folder / "data", "--port", port, "--serving", 1, "--stores", 1, "--pointers", 1, "--committers", 1, "--builders", 1)
     token = (folder / "data/admin.token").read_text().strip()
     config = json.loads((folder / "data/cluster.json").read_text())
     link = http.client.HTTPConnection(urllib.parse.urlparse(next(node["url"] for node in config["nodes"] if "build" in node["roles"])).netloc)

@@ -41,7 +41,7 @@ public final class Expiries {
 
     private static final int BYTES_PER_COMMIT = 2 << 20;
 
-    /** A table's sweeps take at most about this part of the time, as far as the longest pause allows. */
+    /** Reading a table's entries takes at most about this part of the time, as far as the longest pause allows. */
     private static final int SHARE = 30;
 
     private static final long LONGEST_PAUSE_MILLIS = 30_000;
@@ -96,8 +96,9 @@ public final class Expiries {
         try {
             long tookMillis = turns.with(() -> {
                 long startMillis = node.nowMillis();
-                node.scheduler().troubles().attempt(SWEEP, name.toString(), () -> sweep(name));
-                return node.nowMillis() - startMillis;
+                Sweep sweep = new Sweep(name);
+                node.scheduler().troubles().attempt(SWEEP, name.toString(), () -> run(sweep));
+                return node.nowMillis() - startMillis - sweep.clearingMillis;
             });
             node.scheduler().sleep(Math.min(SHARE * tookMillis, LONGEST_PAUSE_MILLIS));
         } finally {
@@ -105,12 +106,13 @@ public final class Expiries {
         }
     }
 
-    private void sweep(TableName name) {
+    private void run(Sweep sweep) {
+        TableName name = sweep.name;
         node.catalog().sync();
-        long nowMillis = node.clock().millis();
+        sweep.nowMillis = node.clock().millis();
         Versioned<Pointer> record = node.pointer(name);
         Pointer pointer = record.value();
-        if (pointer == null || pointer.deadlines().nextMillis() > nowMillis) {
+        if (pointer == null || pointer.deadlines().nextMillis() > sweep.nowMillis) {
             return;
         }
         Table table = node.snapshots().at(pointer);
@@ -118,7 +120,7 @@ public final class Expiries {
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
         // A compaction may take large runs away while they are read.
         try (Claims.Held _ = bits == 0 ? null : node.claims().open(pointer.snapshot(), Claims.Source.of(record))) {
-            Sweep sweep = new Sweep(name, nowMillis);
+
             for (Slice slice : Slice.ALL.split(bits)) {
                 long bytes =
                         Workspace.PARTITION_COPIES * (Run.bytes(table.snapshot().edits()) >> bits);
@@ -138,16 +140,19 @@ public final class Expiries {
         record Due(byte[] key, int bytes) {}
 
         final TableName name;
-        final long nowMillis;
+
         final List<byte[]> keys = new ArrayList<>();
+        long nowMillis;
         long bytes;
+
+        /** What its commits took. That is work which had to be done, so it earns no rest. */
+        long clearingMillis;
 
         /** The first deadline that has not come. */
         long leftMillis = Deadlines.NEVER;
 
-        Sweep(TableName name, long nowMillis) {
+        Sweep(TableName name) {
             this.name = name;
-            this.nowMillis = nowMillis;
         }
 
         List<Due> dueAmong(MergeCursor at) {
@@ -172,7 +177,9 @@ public final class Expiries {
         }
 
         void send(Operation.Expire.@Nullable End end) {
+            long startMillis = node.nowMillis();
             writes.send(name, new Operation.Expire(Keys.of(keys.size(), keys::get), nowMillis, end));
+            clearingMillis += node.nowMillis() - startMillis;
             keys.clear();
             bytes = 0;
         }
