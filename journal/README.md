@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Fairness between tenants](fairness.md)
 - [One budget for a node's work](admission.md)
 - [The command line: builds, processes and uploads in parts](command-line.md)
+- [Dormant copies, and a smaller mirror](dormant-copies.md)
 - [Many tables, without going over them](many-tables.md)
 - [The web page](web-page.md)
 - [The page's store and its renderer](page-renderer.md)

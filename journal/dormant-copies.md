@@ -20,10 +20,21 @@ putting copies to sleep could not be enough.
 
 500,000 tables of 50,000 tenants, one in fifty with a row, on five nodes that shared four cores of a busy machine. One run each.
 
-FIGURES
+| | Result |
+|---|---|
+| The serving node's heap, of 700 MB, with 97% dormant | 249 MB, and 17 when empty: 487 bytes a table, with the tenants and the copies that were awake |
+| The store node's | 45 MB, for its tenants and objects. It has no record of a table |
+| A lookup that wakes its table, over HTTP, median and p99 | 0.67 and 4.3 ms; the next 0.21 and 0.47 |
+| Idle cores: serve, pointer, store, commit | 0.08, 0.12, 0.07, 0.07 |
+| The idle builder's | 0.39 and 0.51 at first. 0.22 once the cleaner looked only at changed tables, which still misses the target of 0.2 |
+| 2,000 imitated clients that poll the placement, p99 of each 15 s | 25, 11 and 7 ms |
+
+I had guessed that the balancer kept the builder busy, and made it plan less often, to no effect. A profile showed the cleaner, and the collector moving its list of all pointers, which were now decoded for each round.
 
 ## What is left
 
 - The file doesn't outlast the process, so a restart reads every small table from the store. With 500,000 copies on one node, a cold start of all five nodes took about a minute.
   A restart could instead scan the old file, and keep the copies whose pointers haven't moved.
+- A restart needs more heap than the node does later. A node with 48 MB took 9,000 tables and then ran out at its restart. Tables now count as 700 bytes, which leaves them the room that
+  those above had at theirs. That small heap was not tried again.
 - Every node still keeps a record for each tenant and token.

@@ -30,4 +30,4 @@ The first run came just after the tables were made and the second after a restar
 ## What failed
 
 Giving store nodes only a share of the map, as serving nodes have, takes a few lines. But a node checks an unmarked store against the tables' pointers, so a store node with an empty disk
-waited without end where it should have named the cause, and two cases of `EmptyStoresTest` failed. Store nodes need another node's verdict on that first, and still mirror every table.
+waited without end where it should have named the cause, and two cases of `EmptyStoresTest` failed. Store nodes need another node's verdict on that first, which [came later](dormant-copies.md).

@@ -48,7 +48,7 @@ final class RocksCapacity {
         RocksDB.loadLibrary();
         RocksCapacity tables = new RocksCapacity(Long.parseLong(arguments[1]));
         boolean loads = arguments[2].equals("load");
-        long cacheBytes = loads ? 0 : Long.parseLong(arguments[3]) << 20;
+        long cacheBytes = (loads ? 64 : Long.parseLong(arguments[3])) << 20;
         Options options = new Options()
                 .setCreateIfMissing(true)
                 .setDisableAutoCompactions(true)

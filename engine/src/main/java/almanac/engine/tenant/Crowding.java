@@ -22,8 +22,11 @@ public final class Crowding {
 
     private static final int COPY_BYTES = 1900;
 
-    /** A table's pointer or placement on a node that follows only its share, with half of a dormant copy. */
-    private static final int SHARED_RECORD_BYTES = 250;
+    /**
+     * A table's pointer or placement on a node that follows only its share, with half of a dormant copy. They take 200, but a
+     * restart holds the whole share a second time while it reads that.
+     */
+    private static final int SHARED_RECORD_BYTES = 350;
 
     private static final long CHECK_MILLIS = 250;
     private static final String WORK = "hold the records and copies of more tables";
