@@ -36,3 +36,15 @@ A step reads snapshots that are seconds old, so it runs without a hold. If a fil
 
 Two writers could delete each other's objects. The lock is a file that its holder rewrites every two seconds, and checks before each deletion and each point. Another takes it after seven still seconds.
 It uses no conditional writes, which some servers lack, so two that start in the same instant are told apart only at that check.
+
+## A run
+
+One node with every role, the follower, SeaweedFS and the load shared four cores. There were 20,000 tables of 200 rows, and 2,000 edits a second, spread unevenly. It was run once; 100,000 tables were not tried.
+
+| | |
+|---|---|
+| The first full backup, 112 MB | 11 s, with the command's start |
+| Steps in 40 s of load | 21, so it kept its pace of 2 s, and was at most about 4 s behind |
+| Their size | 29 MB, or about 370 bytes an edit |
+| The follower's processor time | A third of a core |
+| `recover` from the bucket, until the new cluster was ready | 21 s. Four tables were compared, and were equal |

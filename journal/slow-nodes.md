@@ -27,6 +27,9 @@ Callers only rank a slow node last, so where all of a role are slow the order is
 
 A slow *disk* is not measured. A stalled leader steps down, and a put waits for two of three.
 
+On starved cores the pointer service once had no leader for 54 s, while its terms rose and the watchdog kept starting Ratis anew. A new term now starts the watchdog's wait again.
+That case was not reproduced, and the election's timeouts still don't grow with the delay.
+
 ## A node that starts without a map
 
 While the pointer service or the store was down, a restarted serving node answered only 503.

@@ -20,6 +20,7 @@ Each waiting edit opened a connection, and another after 0.5, 1.5 and 3.5 s of s
 A client has about 1,000 edits under way, shared evenly among its tables, and the rest wait their turn in it. At most 128 calls at a time are sent again while an earlier attempt is open.
 
 Joining a resent edit to its first attempt at the committer was not built: it would save neither the connections nor the requests.
+For other programs, a node now [sheds edits whose clients give up](../slow-nodes.md#clients-that-resend-without-a-bound).
 
 On a quiet machine the tester's script then passed three times of three, with waits of 2.5 to 2.7 s beyond the outage. On one with two to three times as much work as cores it still failed: 7, 7 (both with half as many turns) and 17 s, though every edit had an outcome. The edits that were made during the outage still have to be worked off.
 
@@ -29,7 +30,7 @@ Each was run once. Neither was run at a load near 25, where the script begins to
 
 ## Cost
 
-One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms. Other programs must bound their own retries.
+One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms.
 
 ## Test
 

@@ -12,7 +12,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -61,9 +60,9 @@ public final class ProofFolder {
                 throw new IOException(ROOT + " must be a private folder in a tmpfs");
             }
             sweep();
-            Files.createSymbolicLink(Files.createDirectories(folder).resolve(LINK), target);
-        } catch (FileAlreadyExistsException _) {
-            // An earlier process made it.
+            if (!Files.isSymbolicLink(Files.createDirectories(folder).resolve(LINK))) {
+                Files.createSymbolicLink(folder.resolve(LINK), target);
+            }
         } catch (IOException e) {
             LOG.warn("After a restart this node will have no proof that its disk isn't old: {}", e.toString());
             return NONE;

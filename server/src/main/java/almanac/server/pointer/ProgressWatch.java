@@ -18,6 +18,7 @@ final class ProgressWatch {
     private Position applied = Position.NONE;
     private long checkedAtNanos = System.nanoTime();
     private long stalledNanos;
+    private long term;
     private int doublings;
     private boolean hasSeenLeader;
 
@@ -44,6 +45,11 @@ final class ProgressWatch {
             stalledNanos = 0;
             doublings = 0;
             return false;
+        }
+        if (census.self().term() != term) {
+            // An election has reached a majority, so Ratis works. Starting it anew would only take more processor time.
+            term = census.self().term();
+            stalledNanos = 0;
         }
         boolean hasWork = hasEntriesToApply
                 || census.leader()
