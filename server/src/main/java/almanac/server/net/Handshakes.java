@@ -11,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +80,17 @@ final class Handshakes {
             boolean isCounted = room.tryAcquire(1, TimeUnit.SECONDS);
             context.fireChannelRead(accepted);
             Channel channel = (Channel) accepted;
-            // By now it has its event loop, which sets its handlers up before it runs this.
-            channel.eventLoop().execute(() -> {
-                room.release(isCounted ? 1 : 0);
-                watch(channel);
-            });
+            int permits = isCounted ? 1 : 0;
+            try {
+                // By now it has its event loop, which sets its handlers up before it runs this.
+                channel.eventLoop().execute(() -> {
+                    room.release(permits);
+                    watch(channel);
+                });
+            } catch (IllegalStateException | RejectedExecutionException _) {
+                // No loop took it, since the port is only just opening, or is closing.
+                room.release(permits);
+            }
         }
     }
 
