@@ -1,0 +1,83 @@
+# Shards: lookups, and the rule of `auto`
+
+A model did this work and wrote this page. [The file's side](shards.md) and [placement](placement.md#shards) have their own.
+
+## The problem
+
+A node holds only some of a table's rows, and a lookup of many keys must still be from one version, while holders switch files at different moments or fail.
+
+| Option | Finding |
+|---|---|
+| The client sends each key to its shard | It would need the secret seed of the hash, and would have to agree on a version among the replies. Redis clients can't do either |
+| The node forwards each shard's keys with a `min_version` | The holders answer from different versions, and keep no earlier ones |
+| **The node resolves edits at its own version, and asks for the rest by the row set's id** | Chosen. That content never changes, so any node that has it will do, whatever version it is at. Clients need no change |
+
+A node that lags through a switch still asks for the old file. The others keep their shards of it until every live holder has moved, for a minute at most. After that
+the laggard's call fails, and it forwards the whole lookup. The same fallback covers a cut link, so no answer rests on the keeping.
+
+## The way between nodes
+
+A forwarded lookup takes a task, CBOR and an HTTP/2 stream, and passes through the engine's one thread on both nodes. That way was not measured for shards, since one thread can't carry
+most of a node's keys. The RESP port was ruled out too, because its replies come in order and a read from the disk would hold up the rest.
+
+So each event loop opens a connection of its own to each holder, by `CONNECT` on the HTTP port, which brings TLS and the check of the secret with it. Frames have numbers. A call is
+sent, hedged and finished on the loop that read the request, and the holder answers on the loop that read the call. Only cold and heavy reads take a task.
+
+## What it costs
+
+Six serving nodes with one event loop each, one node for the other roles and the load generator shared **four cores** of a busy virtual machine. The table had 3M rows. Every answer was checked, and none was wrong.
+These figures compare the cases with each other. The times are mostly waits for a core, and say little of separate machines.
+
+`bench edits --tables 1 --edits 10 --hot-edits 10 --shards N`, over RESP, with half of the lookups of 1 key, a quarter of 10 and a quarter of 100. The serving nodes use 0.6 cores with no lookups, which is taken off.
+
+| Other nodes that a lookup may ask | Keys a second | Serving cores | p50, ms | p99, ms |
+|---|---|---|---|---|
+| None: whole copies | 100,000 | 0.63, 0.51, 0.59 | 0.74, 0.60, 0.57 | 5.1, 4.4, 5.5 |
+| 1: 2 shards, 3 copies | 100,000 | 1.87, 1.60, 1.95 | 2.0, 1.5, 2.5 | 15.9, 16.5, 19.2 |
+| 5: 16 shards, 1 copy | 100,000 | 2.22, 2.29, 2.27 | 4.5, 5.3, 5.6 | 27.8, 28.2, 31.4 |
+| None | 15,000 | 0.10 | 0.73 | 3.6 |
+| 1 | 15,000 | 0.29 | 1.1 | 5.1 |
+| 5 | 15,000 | 0.76 | 1.8 | 11.2 |
+
+The first three were run in turn, three times. The last three were run once. At such rates a lookup's cost is that of waking threads with cold caches, so it follows the number of nodes, and not the keys.
+
+`bench lookups --threads 1`, a closed loop on one node, once, in keys a second:
+
+| Style | Whole | 2 shards | Ratio |
+|---|---|---|---|
+| HTTP, 1 key | 16,500 | 13,000 | 0.79 |
+| RESP, 1 key | 92,900 | 38,600 | 0.42 |
+| RESP, 16 commands in a pipeline | 496,600 | 94,200 | 0.19 |
+| RESP, 100 keys | 818,900 | 598,200 | 0.73 |
+
+The least that a sharded lookup can cost is a whole one's work, a write and a read on each side, and a copy of the rows. Batches take twice a whole copy's processor time a key, over both nodes. Pipelines take six times as much.
+At first each command made its own call, and they ran at 48,600 a second. Asking once for all the commands of a loop's turn gave 88,400, by itself. What is left is mostly the RESP server's
+handling of a reply that comes later: a charge, several futures and a buffer for each command. One such reply for a run of commands would save most of it, but one lost shard
+would then fail its neighbours' commands too. That is not built.
+
+A node that has all the shards takes the old path, behind one test of its stripes. So three nodes with three copies pay nothing for lookups, whatever the number of shards. That was not timed.
+
+## Hedging
+
+The first rule asked another holder after 10 ms, and then passed the late one over for a second. On cores that were already full, that collapsed: in one run of 200,000 keys a second, 16,000 lookups got 503
+while the nodes warmed up. The likely cause, which was not traced, is that every call was late, so each was sent up to three times, and all nodes turned to whichever holder had not been late yet.
+
+Now a holder's head start is 10 ms and twice its recent delay, and holders are ranked by that delay. If all are slow, none is hedged early. A frozen one costs one head start, about twice a second.
+At 500,000 keys a second, which is more than those cores can do, lookups then queued for up to 28 s, and none failed. That run had another layout of nodes than the first, so the two are not a clean pair.
+
+`Hedged` is the one hedged call. It needs no task, so forwarded lookups and the directory use it too.
+
+## The rule of `auto`
+
+Shards make a replace quicker once, and lookups dearer all day, by about one to two whole lookups for each further node. So a file gets no more shards than it gains from.
+
+| Rule | Why |
+|---|---|
+| None while there are no more serving nodes than copies | Each node would hold everything anyway |
+| None up to 1 GiB of a copy | A holder should fetch and index that in about two seconds, mostly while the file arrives |
+| Shards of about 512 MiB above that | A file of 2 GiB then takes 4 shards, and a lookup asks at most three other nodes |
+| No more than use the nodes evenly, to within 30% | 16 on 20 nodes, and 2 on 6. More would only spread a lookup further |
+| Smaller ones if a node has less than that free, or less than four times that of memory | Otherwise the file wouldn't fit, or would push other tables to the disk |
+| A table keeps its number within a factor of two | A change deals all shards anew |
+
+The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The two sizes are judged from the figures above, and were not tuned.
