@@ -75,9 +75,9 @@ Shards make a replace quicker once, and lookups dearer all day, by about one to 
 |---|---|
 | None while there are no more serving nodes than copies | Each node would hold everything anyway |
 | None up to 1 GiB of a copy | A holder should fetch and index that in about two seconds, mostly while the file arrives |
-| Shards of about 512 MiB above that | A file of 2 GiB then takes 4 shards, and a lookup asks at most three other nodes |
+| Above that, the fewest that leave no node more than 512 MiB | A file of 2 GiB then takes 4 shards, and a lookup asks at most three other nodes |
 | No more than use the nodes evenly, to within 30% | 16 on 20 nodes, and 2 on 6. More would only spread a lookup further |
 | Smaller ones if a node has less than that free, or less than four times that of memory | Otherwise the file wouldn't fit, or would push other tables to the disk |
-| A table keeps its number within a factor of two | A change deals all shards anew |
+| A table keeps its number until its file is half as large again as that allows, or has shrunk much | A change deals all shards anew |
 
-The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The two sizes are judged from the figures above, and were not tuned.
+The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The second went by the size of a shard, and gave files of 2 to 4 GiB eight. But with 24 copies of shards on 20 nodes some get two, which is no better than four shards. The two sizes are judged from the figures above, and were not tuned.

@@ -49,16 +49,24 @@ final class AutoShards {
         if (weight <= Math.min(room, 2 * SHARD_BYTES)) {
             return 1;
         }
+        long part = Math.min(room, SHARD_BYTES);
+        int least = enough(bytes * 2 / 3, part, copies, nodes);
+        int most = 2 * enough(2 * bytes, part, copies, nodes);
+        return had.stream()
+                .filter(count -> count >= least && count <= most)
+                .max(Comparator.naturalOrder())
+                .orElse(enough(bytes, part, copies, nodes));
+    }
+
+    /** The fewest shards that leave no node more than such a part of the file, unless more would hardly make it less. */
+    private static int enough(long bytes, long partBytes, int copies, int nodes) {
         int count = 2;
-        while (count < MOST_SHARDS && bytes / count > Math.min(room, SHARD_BYTES) && !isEven(count, copies, nodes)) {
+        while (count < MOST_SHARDS
+                && bytes / count * Math.ceilDiv(count * copies, nodes) > partBytes
+                && !isEven(count, copies, nodes)) {
             count *= 2;
         }
-        int wanted = count;
-        return had.stream()
-                .filter(other ->
-                        other <= 2 * wanted && (other >= wanted || (2 * other == wanted && bytes / other <= room)))
-                .max(Comparator.naturalOrder())
-                .orElse(wanted);
+        return count;
     }
 
     /** Whether so many shards use the nodes about as well as more would. */

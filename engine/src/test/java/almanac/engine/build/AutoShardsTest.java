@@ -21,9 +21,9 @@ class AutoShardsTest {
 
     @Test
     void aLargerFileGetsMoreShardsUntilAllNodesHaveTheirPart() {
-        assertThat(List.of(GIB, GIB + 1, 3 * GIB, 5 * GIB, 50 * GIB))
+        assertThat(List.of(GIB, GIB + 1, 2 * GIB, 5 * GIB, 50 * GIB))
                 .map(bytes -> count(1, bytes, 20, ROOMY))
-                .containsExactly(1, 2, 8, 16, 16);
+                .containsExactly(1, 2, 4, 16, 16);
         assertThat(List.of(4, 5, 6, 12))
                 .map(nodes -> count(1, 50 * GIB, nodes, ROOMY))
                 .containsExactly(4, 4, 2, 4);
