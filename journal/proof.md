@@ -57,6 +57,18 @@ Thirteen processes in three zones shared four cores, at 50 edits a second. One z
 
 The voters' time is nearly all the start of Java and of Ratis. Three processes with every role, which saturated four cores under the checker, took 22 and 27 s to take edits again after two or all were killed.
 
+The checker then ran once on nine processes in three zones, on those four cores, which carried only 10 of its 115 edits a second. It made a slow node, killed six processes, restarted a copy with the store down, and twice
+lost a zone and restarted a process in another, with its own disk and then with an old one. Nobody acted, and nothing was lost or answered wrongly. One promise broke: a small upload was given up as too heavy, after it had changed builders four times.
+
+| Fault | Longest time without any edit |
+|---|---|
+| A slow store and serving node | 1.6 s |
+| Six of nine processes killed | 59 s |
+| A zone lost, and a voter with every other role restarted | 20 s |
+| The same with a store and serving node | 1.9 s |
+
+Under the checker, `slow` first kept the other nodes from being `safe_to_stop`, since a slow node counted as warming up. That is mended.
+
 ## Tests that changed
 
 | Test | Was | Is |
