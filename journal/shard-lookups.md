@@ -81,3 +81,15 @@ Shards make a replace quicker once, and lookups dearer all day, by about one to 
 | A table keeps its number until its file is half as large again as that allows, or has shrunk much | A change deals all shards anew |
 
 The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The second went by the size of a shard, and gave files of 2 to 4 GiB eight. But with 24 copies of shards on 20 nodes some get two, which is no better than four shards. The two sizes are judged from the figures above, and were not tuned.
+
+## Under faults
+
+The checker's two tables with large files are now in 1 to 16 shards, with fewer copies than there are serving nodes. All runs had four cores.
+
+| Run | Faults | Result |
+|---|---|---|
+| Three nodes | A pause, a kill, and a kill in a fold | 52,979 lookups exact. Two other checks failed, neither on account of shards: the list of builders in a retried opening, and the model's count across a rename |
+| Three nodes, TLS | A copy killed in mid-upload | 15,755 lookups exact, and no promise broken |
+| Four serving nodes of 14, TLS | A copy killed, and one added | Spoilt: the cores were overloaded, the sources changed under it, and it was cut off with writes open. One of 41,762 lookups didn't fit the cut record, in its last seconds and on a table without shards |
+
+So drains, removals, rolling restarts, lost zones and cut links have not been through the checker with shards.
