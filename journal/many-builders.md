@@ -99,11 +99,17 @@ A new table's first replace was slow each time. At 300M rows its shards changed 
 
 All are within 1.5 times. The bytes don't tell resent parts from pieces that went unpacked, so "under a tenth is sent again" is not shown. Whether the pointer node was the leader was not noted, and edits' waits were not timed for each fault.
 
+### Third sitting
+
+The question: now that a shard's holders pass its rows on to each other, what bounds a replace on separate machines?
+
+Other machines of the same sizes, with no load, and with neither 0.2.0 nor the bare link timed. A first load of 300M rows took 26.8 s, and three replaces 16.6, 22.8 and 14.4, with 1,000 rows checked after each.
+The stores sent 3.4 times the rows' bytes and not 5, and the serving nodes passed on the rest. But **the runs show no gain in time**, and what now bounds them was not traced. Two of the 20 serving nodes held no shard.
+
 ## Tried, and left
 
 | | |
 |---|---|
 | An ahead-of-time cache for the command | The first part left after 1.1 s in place of 2.0, on an overloaded machine. It needs a training run for each JDK and place, and can't hold picocli's old classes. Not shipped. The command now reads only its own options, and loads HTTP and JSON on other threads; that was not timed by itself |
-| Holders that fetch a shard from its first holder | The stores would send 40% less, and the serving nodes' links are idle that way. **This is the next step** |
 | A billion rows | Not measured. The file of 27 GB fitted neither the sender's disk nor its memory |
 | A nightly file on several builders | Tested to be a difference, but not timed. That test found that parts beside the first didn't wait for its sample, and were stored whole |
