@@ -23,7 +23,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Uploads
 
-- [The replace under load: bulk work runs no wider than its bottleneck](main-job.md)
+- [The replace under load: bulk work runs no wider than its bottleneck](first-main-job.md)
 - [Row files: saving and spreading an upload while it arrives](row-files.md)
 - [Fewer cycles for a row](cheaper-rows.md)
 - [Hashing keys while rows arrive](index-while-rows-arrive.md)

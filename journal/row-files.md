@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.1.0 sorted an upload by hash, so no file was finished before the last byte. Receiving, saving and spreading ran one after another, and the
-store's disk took 1.17 times the file. This replaces the designs in [upload-sort.md](upload-sort.md) and [main-job.md](main-job.md) for tables over 32 MiB.
+store's disk took 1.17 times the file. This replaces the designs in [upload-sort.md](upload-sort.md) and [first-main-job.md](first-main-job.md) for tables over 32 MiB.
 
 ## The design, and what lost
 

@@ -47,12 +47,12 @@ them and tells the sender of a corrupt one.
 
 ## Later: two slices in flight
 
-Under the whole job, two slices in flight were about as fast as four. That is now the default; see [main-job.md](main-job.md).
+Under the whole job, two slices in flight were about as fast as four. That is now the default; see [first-main-job.md](first-main-job.md).
 
 ## Later: no flush for each slice
 
 Slices of 1 MiB now go out by `sync_file_range`, and only the file's end is synced. The table above had it as fast as synced slices
-of 2 MiB, at two thirds of the wait, and the edits' tail [under the whole job](main-job.md#why-one-connection-stops-at-1-gbs) agreed. While
+of 2 MiB, at two thirds of the wait, and the edits' tail [under the whole job](first-main-job.md#why-one-connection-stops-at-1-gbs) agreed. While
 no edit is being saved, slices are twice as large and twice as many. That was not timed by itself.
 
 Netty fixes a connection's read size at its first read, so setting it for each body had no effect (from its design; not traced).
