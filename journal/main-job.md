@@ -8,9 +8,21 @@ A model measured and wrote this. It follows [the packed blocks](blocks.md) and [
 Unless it says otherwise, a figure is one run on 32 virtual cores of an EPYC, under the full rates on 500 to 1,000 tables. Its host took 0 to 200 CPU seconds
 from a replace, and that moved the time more than any change here did. So most gains below rest on one or two runs, or on a trial of the stage alone.
 
+## The result
+
+The full load of 100,000 tables, in turn with 0.2.0, on a host that took up to 12 cores away. No answer was wrong. **The target is missed.**
+
+| | Live, s | Last byte to live, s | Lookup p99, ms | Cores taken by the host | Within the guards |
+|---|---|---|---|---|---|
+| b63df09d | 24.2, 16.9, 14.9, 13.1, 15.4 | 10.5, 2.8, 2.4, 1.9, 2.5 | 39, 13, 7.5, 3.4, 8.1 | 0 to 9, 6, 4, 0, 4 | 1 of 5 |
+| 47595633 | 8.3, 8.5, 8.1, 15.5, 9.4 | 2.0, 2.2, 2.4, 3.7, 2.3 | 4.6, 5.5, 4.7, 29, 9.4 | 0, 0 to 2, 0, 11, 5 | 2 of 5 |
+
+The first run of 0.2.0 also met fresh memory. At the median the copies took 70 CPU s with the load, where 0.2.0 took 171, and the builder 61, where it took 51.
+The day's other work on lookups and edits is in these figures too.
+
 ## Each stage beside its roofline
 
-The quietest run, at 93a4007a with slices of 2 MiB: sent in 5.6 s, live at 7.7.
+The fastest run, at 93a4007a with slices of 2 MiB: sent in 5.6 s, live at 7.7.
 
 | Stage | CPU s | Time, s | Bare | What bounds it |
 |---|---|---|---|---|
