@@ -84,12 +84,13 @@ The first version gave every large file the even number at once. On 20 nodes, a 
 
 ## Under faults
 
-The checker's two tables with large files are now in 1 to 16 shards, with fewer copies than there are serving nodes. All runs had four cores.
+The checker's two tables with large files are now in 1 to 16 shards, with fewer copies than there are serving nodes. The first three runs had four cores.
 
 | Run | Faults | Result |
 |---|---|---|
 | Three nodes | A pause, a kill, and a kill in a fold | 52,979 lookups exact. Two other checks failed, neither on account of shards: the list of builders in a retried opening, and the model's count across a rename |
 | Three nodes, TLS | A copy killed in mid-upload | 15,755 lookups exact, and no promise broken |
 | Four serving nodes of 14, TLS | A copy killed, and one added | Spoilt: the cores were overloaded, the sources changed under it, and it was cut off with writes open. One of 41,762 lookups didn't fit the cut record, in its last seconds and on a table without shards |
+| The default layout, later and alone on 32 cores: `--seed 1 --faults 14` at f894f24c | Pauses, outages of the pointer service, a killed builder, changes of members, and a drain of a serving node | 85,835 lookups answered, and no promise broken |
 
-So drains, removals, rolling restarts, lost zones and cut links have not been through the checker with shards.
+So removals of serving nodes, rolling restarts, lost zones and cut links have not been through the checker with shards.
