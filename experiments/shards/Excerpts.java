@@ -45,7 +45,7 @@ public class Excerpts {
                             fetched[0] += each.length();
                             fetched[1]++;
                             return Arrays.copyOfRange(file.inlineBytes(), each.start(), each.end());
-                        }).toList(), 32 << 10)::write);
+                        }).toList(), 32 << 10, null).fetchRows()::write);
                 kept += bytes.size();
                 sources.add(stripes.isAll() ? bytes : new Excerpt(file, bytes));
             }

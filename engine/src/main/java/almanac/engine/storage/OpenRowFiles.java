@@ -14,11 +14,20 @@ import almanac.format.rows.RowFile;
 import almanac.format.rows.Source;
 import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The row files that a node has on its disk, each whole or as an {@link Excerpt} of some stripes. Tasks only. */
 final class OpenRowFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenRowFiles.class);
     /** Each is on the heap until it is written. */
     private static final int EXCERPTS_AT_ONCE = 4;
 
@@ -44,6 +53,10 @@ final class OpenRowFiles {
             return stripes.isAll() ? mapping : new Excerpt(file, mapping);
         }
 
+        private int inCommon(Kept other) {
+            return stripes.intersection(other.stripes).count();
+        }
+
         private String name() {
             return "excerpt/" + ObjectNames.of((Address.Stored) file.address()) + "/" + Ids.text(stripes.id());
         }
@@ -53,6 +66,9 @@ final class OpenRowFiles {
     private final MappedFiles disk;
     private final ObjectStore store;
     private final Shared<Kept, MemorySegment> mapped;
+    /** Each file's stripes, once for each user of their mapping. */
+    private final Map<FileRef, List<StripeSet>> used = new HashMap<>();
+
     private final Permits excerpts;
     private final Permits thinExcerpts;
 
@@ -73,6 +89,7 @@ final class OpenRowFiles {
 
     /** Each call is matched by one {@link #release}, even if the future fails.  */
     CompletableFuture<MemorySegment> acquire(Kept kept, KeyHash hash, MappedFiles.Route route) {
+        used.computeIfAbsent(kept.file(), _ -> new ArrayList<>(2)).add(kept.stripes());
         return mapped.acquire(
                 kept,
                 () -> kept.stripes().isAll()
@@ -81,20 +98,53 @@ final class OpenRowFiles {
     }
 
     void release(Kept kept) {
+        used.computeIfPresent(kept.file(), (_, all) -> all.remove(kept.stripes()) && all.isEmpty() ? null : all);
         mapped.release(kept);
     }
 
     private MemorySegment foundOrFetched(Kept kept, MappedFiles.Route route) {
+        Kept like = mostLike(kept);
+        // A neighbour sends all of an excerpt.
+        boolean isMostlyHere =
+                like != null && 2 * like.inCommon(kept) >= kept.stripes().count();
         MemorySegment found = scheduler.await(disk.find(
                         kept.name(),
-                        route.neighbours(),
+                        isMostlyHere ? List.of() : route.neighbours(),
                         kept.stripes().partOf(kept.file().length()))
                 .exceptionally(_ -> null));
         Permits turns = kept.stripes().count() <= THIN_STRIPES ? thinExcerpts : excerpts;
-        return found != null ? found : turns.with(() -> fetch(kept));
+        return found != null ? found : turns.with(() -> cutOrFetch(kept));
     }
 
-    private MemorySegment fetch(Kept kept) {
+    /** What is open of the same file, with the most of these stripes. Null if none of them is here. */
+    private @Nullable Kept mostLike(Kept wanted) {
+        return used.getOrDefault(wanted.file(), List.of()).stream()
+                .map(stripes -> new Kept(wanted.file(), stripes))
+                .filter(other -> other.inCommon(wanted) > 0 && mapped.peek(other) != null)
+                .max(Comparator.comparingInt(wanted::inCommon))
+                .orElse(null);
+    }
+
+    private MemorySegment cutOrFetch(Kept kept) {
+        Kept like = mostLike(kept);
+        if (like != null) {
+            MemorySegment mapping = mapped.acquire(like, CompletableFuture::new).resultNow();
+            try {
+                return fetch(kept, scheduler.computed(() -> like.over(new Source.InMemory(mapping))));
+            } catch (RuntimeException e) {
+                if (MappedFiles.isFull(e)) {
+                    throw e;
+                }
+                LOG.info(
+                        "Fetching all of {}, since this node's own rows may be damaged: {}", kept.name(), e.toString());
+            } finally {
+                mapped.release(like);
+            }
+        }
+        return fetch(kept, null);
+    }
+
+    private MemorySegment fetch(Kept kept, @Nullable Source held) {
         String object = ObjectNames.of((Address.Stored) kept.file().address());
         ExcerptWriter.Store ranges = stretches -> stretches.stream()
                 .map(stretch -> store.get(object, stretch.start(), stretch.length(), ObjectStore.Lane.BULK))
@@ -102,10 +152,11 @@ final class OpenRowFiles {
                 .stream()
                 .map(scheduler::await)
                 .toList();
-        ExcerptWriter excerpt = StoredFiles.checked(
-                kept.file(),
-                () -> new ExcerptWriter(
-                        kept.file(), kept.stripes(), ranges, store.isDear() ? DEAR_GAP_BYTES : GAP_BYTES));
+        Supplier<ExcerptWriter> plan = () -> new ExcerptWriter(
+                kept.file(), kept.stripes(), ranges, store.isDear() ? DEAR_GAP_BYTES : GAP_BYTES, held);
+        ExcerptWriter excerpt = held == null
+                ? StoredFiles.checked(kept.file(), () -> plan.get().fetchRows())
+                : scheduler.computed(plan).fetchRows();
         return scheduler.await(disk.makeWith(List.of(), kept.name(), excerpt.bytes(), excerpt::write));
     }
 }

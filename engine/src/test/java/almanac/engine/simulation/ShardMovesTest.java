@@ -10,10 +10,13 @@ import static almanac.engine.simulation.ShardLookupsTest.valuesOf;
 import static almanac.engine.simulation.ShardedFileTest.createInShards;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Tables;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import java.util.List;
@@ -131,6 +134,28 @@ class ShardMovesTest {
                     10_000,
                     "each has one holder",
                     () -> sharding(scene).shards().stream().allMatch(holders -> holders.size() == 1));
+        });
+    }
+
+    @Test
+    void aNodeThatGivesUpShardsFetchesNothing() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 8, 2);
+            scene.replace("", file(500, "first"));
+            scene.outside.sleep(12_000);
+            Network.Hold fetches = scene.network.holdRequests(message ->
+                    message.from().startsWith("serve") && message.what().contains(" base/"));
+
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("", "fewer"), 1, 8, null, EditPolicy.UNSET, List.of()));
+            scene.outside.sleep(5000);
+
+            assertThat(fetches.count()).isZero();
+            assertThat(scene.call(engine -> engine.tables().inspect(TABLE)).copies().stream()
+                            .mapToLong(Tables.CopyCheck::rows)
+                            .sum())
+                    .isEqualTo(500);
+            assertThat(valuesOf(lookup(scene, scene.front, 0, keys(0, 500)))).containsOnly("first");
         });
     }
 

@@ -88,6 +88,13 @@ public final class Excerpt implements Source {
     }
 
     @Override
+    public long lackingUntil(long offset) {
+        int piece = pieceAt(offset);
+        int next = offset < starts[piece] ? piece : piece + 1;
+        return heldUntil(offset) > offset ? offset : next < starts.length ? starts[next] : fileBytes;
+    }
+
+    @Override
     public @Nullable MemorySegment inMemory() {
         return lastPlace < 0 ? null : kept.inMemory();
     }

@@ -1,5 +1,7 @@
 package almanac.format.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.format.bytes.Output;
 import almanac.format.keyed.FileRef;
 import java.nio.ByteBuffer;
@@ -7,10 +9,11 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches an {@link Excerpt} of a row file in three rounds of ranged reads: the catalog, where each frame's stripes start, and
- * their rows. One thread at a time.
+ * their rows. A node that has other stripes of the file fetches only what those leave out. One thread at a time.
  */
 public final class ExcerptWriter {
     private static final int STEP_BYTES = 512 * Blocks.BYTES;
@@ -35,34 +38,48 @@ public final class ExcerptWriter {
     private final FetchedRanges fetched;
     private final List<Piece> pieces = new ArrayList<>();
     private final Stretch catalog;
+    private final @Nullable Source held;
 
     /**
-     * Returns once it has all the bytes. The file needs no {@link RowFile#upgrade}.
+     * Finds out which bytes it needs. The file needs no {@link RowFile#upgrade}.
      *
      * @param gapBytes so many bytes cost less than a request, so a gap of that size is fetched too
+     * @param held the file, or an excerpt with some stripe, which stays open until this one is written. With it, this reads only that
      */
-    public ExcerptWriter(FileRef file, StripeSet stripes, Store store, int gapBytes) {
+    public ExcerptWriter(FileRef file, StripeSet stripes, Store store, int gapBytes, @Nullable Source held) {
         this.store = store;
         this.gapBytes = gapBytes;
+        this.held = held;
         fetched = new FetchedRanges(
                 file,
                 (offset, length) -> store.read(List.of(new Stretch(offset, offset + length)))
                         .getFirst());
-        List<OpenFrame> frames = new Catalog().read(file, fetched);
+        Source source = held != null ? held : fetched;
+        List<OpenFrame> frames = new Catalog().read(file, source);
         catalog = new Stretch(
                 RowFile.HEADER_BYTES
                         + frames.stream()
                                 .mapToInt(in -> in.frame().blockBytes())
                                 .sum(),
                 file.length());
-        fetched.expect(catalog.start(), catalog.length());
+        source.expect(catalog.start(), catalog.length());
         if (!stripes.isEmpty()) {
-            fetch(frames.stream()
-                    .map(in -> blocksOf(in, in.frame().stripesAt(), in.frame().orderAt()))
-                    .toList());
+            if (held == null) {
+                fetch(frames.stream()
+                        .map(in ->
+                                blocksOf(in, in.frame().stripesAt(), in.frame().orderAt()))
+                        .toList());
+            }
             frames.forEach(in -> neededOf(in, stripes).forEach(stretch -> pieces.add(new Piece(in, stretch))));
-            fetch(pieces.stream().map(Piece::stretch).toList());
         }
+    }
+
+    /** Returns once it has all the bytes. */
+    public ExcerptWriter fetchRows() {
+        fetch(pieces.stream()
+                .flatMap(piece -> lackingOf(piece.stretch()).stream())
+                .toList());
+        return this;
     }
 
     public long bytes() {
@@ -72,14 +89,14 @@ public final class ExcerptWriter {
                 + Integer.BYTES;
     }
 
-    /** It waits for nothing, and checks every block, since no checksum of the whole file vouches for them. */
+    /** After {@link #fetchRows}. It checks every block, since no checksum of the whole file vouches for them. */
     public void write(Output output) {
         Checks checks = new Checks();
         byte[] step = new byte[Math.max(STEP_BYTES, catalog.length())];
         for (Piece piece : pieces) {
             for (int from = piece.stretch().start(); from < piece.stretch().end(); from += STEP_BYTES) {
                 int length = Math.min(STEP_BYTES, piece.stretch().end() - from);
-                fetched.copy(from, step, 0, length);
+                copy(new Stretch(from, from + length), step);
                 int block = (from - piece.in().origin()) / Blocks.BYTES;
                 for (int at = 0; at < length; at += Blocks.BYTES) {
                     checks.verify(
@@ -88,13 +105,47 @@ public final class ExcerptWriter {
                 output.write(step, length);
             }
         }
-        fetched.copy(catalog.start(), step, 0, catalog.length());
+        copy(catalog, step);
         output.write(step, catalog.length());
         List<Stretch> all = stretches();
         ByteBuffer table = ByteBuffer.allocate(all.size() * Excerpt.ENTRY_BYTES + Integer.BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN);
         all.forEach(stretch -> table.putInt(stretch.start()).putInt(stretch.length()));
         output.write(table.putInt(all.size()).array(), table.capacity());
+    }
+
+    private void copy(Stretch stretch, byte[] target) {
+        int from = stretch.start();
+        for (Stretch lacking : lackingOf(stretch)) {
+            copyHeld(from, lacking.start(), target, from - stretch.start());
+            fetched.copy(lacking.start(), target, lacking.start() - stretch.start(), lacking.length());
+            from = lacking.end();
+        }
+        copyHeld(from, stretch.end(), target, from - stretch.start());
+    }
+
+    private void copyHeld(int from, int to, byte[] target, int at) {
+        if (from < to) {
+            requireNonNull(held).copy(from, target, at, to - from);
+        }
+    }
+
+    /** The parts of it that must come from the store. */
+    private List<Stretch> lackingOf(Stretch stretch) {
+        if (held == null) {
+            return List.of(stretch);
+        }
+        List<Stretch> lacking = new ArrayList<>();
+        for (long from = stretch.start(); from < stretch.end(); ) {
+            long to = held.heldUntil(from);
+            if (to <= from) {
+                // A damaged table may say anything.
+                to = Math.clamp(held.lackingUntil(from), Math.min(from + Blocks.BYTES, stretch.end()), stretch.end());
+                lacking.add(new Stretch((int) from, (int) to));
+            }
+            from = to;
+        }
+        return lacking;
     }
 
     private List<Stretch> stretches() {

@@ -23,7 +23,7 @@ public record FramePart(FileRef file, StripeSet stripes, byte[] excerpt) {
         FileRef named = file.at(new Address.Inline(new byte[0]));
         return choices.stream()
                 .map(stripes -> {
-                    ExcerptWriter writer = new ExcerptWriter(file, stripes, whole, 0);
+                    ExcerptWriter writer = new ExcerptWriter(file, stripes, whole, 0, null).fetchRows();
                     Encoder excerpt = new Encoder((int) writer.bytes());
                     writer.write((bytes, length) -> excerpt.raw(bytes, 0, length));
                     return new FramePart(named, stripes, excerpt.toBytes());

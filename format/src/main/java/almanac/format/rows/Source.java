@@ -25,6 +25,11 @@ public interface Source {
         return size();
     }
 
+    /** Up to where it lacks the bytes from that offset on. */
+    default long lackingUntil(long offset) {
+        return offset;
+    }
+
     /** All its bytes, if they are in memory just now. They are only loaded ahead, in place of {@link #expect}. */
     default @Nullable MemorySegment inMemory() {
         return null;

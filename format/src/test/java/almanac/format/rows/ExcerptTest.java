@@ -31,20 +31,27 @@ import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 
 /** The holder of some shards answers for their keys as a whole copy does, and for no others. */
 class ExcerptTest {
     /** What a holder makes of a set, and what that costs the store. */
     private static final class Holder {
         final List<byte[]> excerpts = new ArrayList<>();
+        final List<Source> sources = new ArrayList<>();
         final IndexedRows rows;
         long fetchedBytes;
         int requests;
 
         Holder(Loaded whole, int shards, StripeSet stripes, int gapBytes) {
-            List<Source> sources = new ArrayList<>();
+            this(whole, shards, stripes, gapBytes, null);
+        }
+
+        Holder(Loaded whole, int shards, StripeSet stripes, int gapBytes, @Nullable Holder before) {
             for (FileRef file : whole.set.files()) {
-                ExcerptWriter writer = new ExcerptWriter(file, stripes, storeOf(file.inlineBytes()), gapBytes);
+                Source held = before == null ? null : before.sources.get(sources.size());
+                ExcerptWriter writer =
+                        new ExcerptWriter(file, stripes, storeOf(file.inlineBytes()), gapBytes, held).fetchRows();
                 excerpts.add(written(writer::write));
                 assertThat(excerpts.getLast()).hasSize((int) writer.bytes());
                 sources.add(new Excerpt(file, Source.of(excerpts.getLast())));
@@ -172,6 +179,57 @@ class ExcerptTest {
         assertThat(holder.requests).isLessThanOrEqualTo(7);
     }
 
+    @Property(seed = "1", tries = 100)
+    void anExcerptThatIsCutFromAnotherHasTheSameBytes(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Loaded whole = new Loaded(AnyRows.chunks(random, 1 + random.nextInt(6), 1 << random.nextInt(13)), seed, 0);
+        int shards = 2 << random.nextInt(4);
+        StripeSet had = StripeSet.ofShards(random.ints(4, 0, shards).boxed().toList(), shards);
+        StripeSet wanted = StripeSet.ofShards(random.ints(4, 0, shards).boxed().toList(), shards);
+        int gapBytes = random.nextInt(3) * 1000;
+
+        Holder after = new Holder(whole, shards, wanted, gapBytes, new Holder(whole, shards, had, gapBytes));
+
+        assertThat(after.excerpts).containsExactlyElementsOf(new Holder(whole, shards, wanted, gapBytes).excerpts);
+    }
+
+    @Example
+    void aHolderWhoseShareChangesFetchesOnlyTheShardsThatItLacks() {
+        Loaded whole = new Loaded(List.of(numbered(0, 50_000), numbered(50_000, 100_000)), 1, 0);
+        Holder before = new Holder(whole, 16, StripeSet.ofShards(List.of(3, 4, 6), 16), 1000);
+
+        Holder more = new Holder(whole, 16, StripeSet.ofShards(List.of(3, 4, 5, 6), 16), 1000, before);
+        Holder fewer = new Holder(whole, 16, StripeSet.ofShards(List.of(4, 6), 16), 1000, before);
+
+        assertThat(more.fetchedBytes).isBetween(1L, whole.set.files().getFirst().length() / 16L);
+        assertThat(fewer.requests).isZero();
+    }
+
+    @Property(seed = "1", tries = 200)
+    void damageInAnExcerptReachesNoBlockOfOneThatIsCutFromIt(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Loaded whole = new Loaded(List.of(numbered(0, 300)), seed, 0);
+        StripeSet wanted = StripeSet.ofShards(List.of(0, 1, 2), 4);
+        Holder before = new Holder(whole, 4, StripeSet.ofShards(List.of(0, 2), 4), 0);
+        byte[] damaged = before.excerpts.getFirst();
+        damaged[damaged.length - 1 - random.nextInt(random.nextBoolean() ? 32 : damaged.length)] ^=
+                (byte) (1 << random.nextInt(8));
+        Holder sound = new Holder(whole, 4, wanted, 0);
+        Holder after;
+        try {
+            before.sources.set(0, new Excerpt(whole.set.files().getFirst(), Source.of(damaged)));
+            after = new Holder(whole, 4, wanted, 0, before);
+        } catch (CorruptFileException _) {
+            return;
+        }
+
+        for (int partition : wanted.shards(4)) {
+            assertThat(written(out -> IndexWriter.write(after.rows.all(), after.rows.layout(), partition, out)))
+                    .isEqualTo(
+                            written(out -> IndexWriter.write(sound.rows.all(), sound.rows.layout(), partition, out)));
+        }
+    }
+
     @Example
     void smallFramesAreFetchedTogether() {
         Loaded whole = new Loaded(List.of(numbered(0, 2000), numbered(2000, 4000)), 1, 0);
@@ -194,8 +252,9 @@ class ExcerptTest {
         damaged[damaged.length - 1 - random.nextInt(random.nextBoolean() ? 32 : damaged.length)] ^=
                 (byte) (1 << random.nextInt(8));
         try {
-            byte[] kept =
-                    isInStore ? written(new ExcerptWriter(file, stripes, holder.storeOf(damaged), 0)::write) : damaged;
+            byte[] kept = isInStore
+                    ? written(new ExcerptWriter(file, stripes, holder.storeOf(damaged), 0, null).fetchRows()::write)
+                    : damaged;
             OpenRows open = new OpenRows(holder.rows.set(), whole.hash, List.of(new Excerpt(file, Source.of(kept))));
             for (int partition : stripes.shards(4)) {
                 assertThat(written(out -> IndexWriter.write(open, holder.rows.layout(), partition, out)))
