@@ -31,6 +31,24 @@ final class AutoShards {
 
     /** @param bytes of a whole copy */
     static int count(Placement placement, long bytes, int nodes, Supplier<Collection<Capacity>> capacities) {
+        return count(placement, bytes, nodes, capacities, SHARD_BYTES);
+    }
+
+    /**
+     * For a file that has all arrived. New holders would have to fetch it now, while the upload waits. So it stays with those that
+     * have staged it, if they have the room and get no more than twice their due.
+     */
+    static int atTheEnd(Placement placement, long bytes, int nodes, Supplier<Collection<Capacity>> capacities) {
+        int best = count(placement, bytes, nodes, capacities);
+        if (placement.chosenFor(best) != null) {
+            return best;
+        }
+        int bearable = count(placement, bytes, nodes, capacities, 2 * SHARD_BYTES);
+        return placement.chosenFor(bearable) != null ? bearable : best;
+    }
+
+    private static int count(
+            Placement placement, long bytes, int nodes, Supplier<Collection<Capacity>> capacities, long shardBytes) {
         int copies = placement.copies();
         List<Integer> had = placement.allShardings().stream()
                 .map(Sharding::count)
@@ -46,10 +64,10 @@ final class AutoShards {
             return placement.present().count();
         }
         long room = roomOnSome(copies, capacities.get());
-        if (weight <= Math.min(room, 2 * SHARD_BYTES)) {
+        if (weight <= Math.min(room, 2 * shardBytes)) {
             return 1;
         }
-        long part = Math.min(room, SHARD_BYTES);
+        long part = Math.min(room, shardBytes);
         int least = enough(bytes * 2 / 3, part, copies, nodes);
         int most = 2 * enough(2 * bytes, part, copies, nodes);
         return had.stream()

@@ -38,6 +38,16 @@ public record NextHolders(Node node, TableName table) {
         return count;
     }
 
+    /** The number for a file that has been staged as it arrived. It may still need {@link #prepare}. */
+    public int settle(long bytes) {
+        Placement placement = node.placement(table);
+        Integer set = placement.shards();
+        return set != null
+                ? set
+                : AutoShards.atTheEnd(
+                        placement, bytes, takers().size(), () -> capacities().values());
+    }
+
     /** Gives holders to the shards of a file whose number is settled, unless they have some. */
     public void prepare(int count, long bytes) {
         if (node.placement(table).chosenFor(count) != null) {
@@ -78,7 +88,7 @@ public record NextHolders(Node node, TableName table) {
         Sharding next = was;
         long shardBytes = Math.max(1, bytes / count);
         Map<String, Long> free = new HashMap<>();
-        // A node that gets another shard loads all of its shards anew.
+        // A node that gets another shard writes all of its shards anew.
         capacities.forEach((id, capacity) -> free.put(
                 id,
                 full.contains(id)

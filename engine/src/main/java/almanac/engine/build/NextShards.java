@@ -20,12 +20,13 @@ public record NextShards(Node node, Upload upload) implements Staging.Shards {
                 .mapToLong(parsed -> new RowSet(parsed.received().files()).copyBytes())
                 .sum();
         long ofLast = node.table(upload.table()).base().file().rowSet().copyBytes();
-        return of(Math.max(ofLast, Math.max(bytesHere, ofParts)));
+        long bytes = Math.max(ofLast, Math.max(bytesHere, ofParts));
+        return hasRanges() ? 1 : new NextHolders(node, upload.table()).choose(bytes);
     }
 
-    /** For a file of which a whole copy takes so many bytes. */
+    /** Once the file has arrived, and a whole copy takes so many bytes. */
     public int of(long bytes) {
-        return hasRanges() ? 1 : new NextHolders(node, upload.table()).choose(bytes);
+        return hasRanges() ? 1 : new NextHolders(node, upload.table()).settle(bytes);
     }
 
     /** Whether the table's settings name another number than its row files have. Only a file that is stored whole gets that. */

@@ -70,6 +70,7 @@ public final class Staging {
 
     private boolean isChoosing;
     private long nextChoiceBytes;
+    private int shardingsSeen;
     private long indexDeadline;
     private long bytes;
 
@@ -95,11 +96,14 @@ public final class Staging {
         if (offeredBytes <= node.sizes().keyedBytes() || isChoosing) {
             return;
         }
-        if (offeredCopyBytes >= nextChoiceBytes) {
+        // Another builder may have found that the file needs more shards.
+        int shardings = node.placement(table).allShardings().size();
+        if (offeredCopyBytes >= nextChoiceBytes || shardings > shardingsSeen) {
             nextChoiceBytes = offeredCopyBytes + offeredCopyBytes / 2;
             isChoosing = true;
             Tasks.attempt("choose shards", () -> splitInto(likely.whileArriving(offeredCopyBytes)));
             isChoosing = false;
+            shardingsSeen = shardings;
         }
         add(offered);
         offered.clear();

@@ -18,6 +18,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,9 @@ public final class Balancer {
         skippedRounds = 0;
         ToLongFunction<String> bytes = cleaner.tableBytes();
         Map<String, Versioned<Placement>> records = new HashMap<>();
+        Set<String> uploading = UploadHead.all(node.catalog()).stream()
+                .map(upload -> upload.table().toString())
+                .collect(Collectors.toSet());
         Set<String> due = new LinkedHashSet<>();
         Map<String, List<String>> plan = node.compute(() -> {
             List<Moves.Held> pieces = new ArrayList<>();
@@ -139,6 +144,7 @@ public final class Balancer {
                         .pieces(
                                 bytes.applyAsLong(table),
                                 traffic.getOrDefault(table, 0L),
+                                uploading.contains(table),
                                 usable,
                                 holders -> Restarting.leastCopies(node.catalog(), holders)));
             }

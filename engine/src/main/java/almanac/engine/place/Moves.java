@@ -33,17 +33,29 @@ final class Moves {
     /** Nodes count as level within a tenth of the mean, or within this much. */
     private static final long SLACK_BYTES = 16 << 20;
 
-    /** @param beside all the shards of its file */
-    record Held(String table, Placement placement, long bytes, long keysPerSecond, Sharding beside) {
+    /**
+     * @param beside all the shards of its file
+     * @param hasUpload a holder that came now would load the present file, and then the next with no head start
+     */
+    record Held(String table, Placement placement, long bytes, long keysPerSecond, Sharding beside, boolean hasUpload) {
         Held(String table, Placement placement, long bytes, long keysPerSecond) {
-            this(table, placement, bytes, keysPerSecond, placement.present());
+            this(table, placement, bytes, keysPerSecond, placement.present(), false);
         }
 
-        /** A node that gets another shard loads all of its shards anew. */
+        /** A node that gets another shard writes all of its shards anew. */
         long bytesToLoadOn(String node) {
             return beside.count() == 1
                     ? bytes
                     : bytes * (1 + beside.shardsOf(node).size());
+        }
+
+        /**
+         * A node with no more than an even share of a file stands for all of that share. Shards seldom divide evenly, and moving
+         * some to the nodes that got fewer would break up the teams, and leave the fullest as full.
+         */
+        long weightOn(String node, int nodes) {
+            int held = beside.count() == 1 ? 1 : beside.shardsOf(node).size();
+            return held > Math.ceilDiv(beside.count() * placement.copies(), nodes) ? weight() : held * weight();
         }
 
         boolean isLarge() {
@@ -232,7 +244,7 @@ final class Moves {
                 .toList();
         for (Held table : largestFirst) {
             List<String> holders = table.placement().holders();
-            if (planned.size() >= limit || holders.isEmpty() || !live.containsAll(holders)) {
+            if (planned.size() >= limit || table.hasUpload() || holders.isEmpty() || !live.containsAll(holders)) {
                 continue;
             }
             for (String from : holders) {
@@ -253,7 +265,9 @@ final class Moves {
                 && worst(table, Stream.concat(holders.stream(), to.stream()).toList())
                         .equals(from)) {
             long gap = burden(from) - burden(to.get());
-            if (gap > slack && rooms.weigh(from, table.weight()) + rooms.weigh(to.get(), table.weight()) <= gap) {
+            if (gap > slack
+                    && rooms.weigh(from, table.weightOn(from, load.size())) + rooms.weigh(to.get(), table.weight())
+                            <= gap) {
                 rooms.take(to.get(), table.bytes());
                 planned.put(
                         table.table(),

@@ -13,7 +13,8 @@ record TableMoves(String table, Placement placement) {
      *
      * @param leastCopies of each shard, whatever the table's setting
      */
-    List<Moves.Held> pieces(long bytes, long keysPerSecond, List<String> usable, LeastCopies leastCopies) {
+    List<Moves.Held> pieces(
+            long bytes, long keysPerSecond, boolean hasUpload, List<String> usable, LeastCopies leastCopies) {
         List<Moves.Held> pieces = new ArrayList<>();
         for (Sharding sharding : placement.allShardings()) {
             boolean isPresent = sharding.count() == placement.present().count();
@@ -25,7 +26,8 @@ record TableMoves(String table, Placement placement) {
                             placement.heldBy(holders).withAtLeast(leastCopies.of(holders)),
                             bytes / sharding.count(),
                             keysPerSecond / sharding.count(),
-                            sharding));
+                            sharding,
+                            hasUpload));
                 }
             }
         }

@@ -45,6 +45,20 @@ class AutoShardsTest {
                 .containsExactly(1, 4, 4, 4, 16);
     }
 
+    @Test
+    void aFileThatPassesALimitWithItsLastBytesStaysWhereItIsStagedIfItFits() {
+        Placement staged = Placement.DEFAULT.heldAs(List.of(new Sharding(Collections.nCopies(4, List.of("a")))));
+        Capacity tight = new Capacity(600 * MIB, 64 * GIB, 0, List.of());
+
+        assertThat(count(4, 4 * GIB, 20, ROOMY)).isEqualTo(16);
+        assertThat(AutoShards.atTheEnd(staged, 4 * GIB, 20, () -> Collections.nCopies(20, ROOMY)))
+                .isEqualTo(4);
+        assertThat(AutoShards.atTheEnd(staged, 4 * GIB, 20, () -> Collections.nCopies(20, tight)))
+                .isEqualTo(16);
+        assertThat(AutoShards.atTheEnd(staged, 9 * GIB, 20, () -> Collections.nCopies(20, ROOMY)))
+                .isEqualTo(16);
+    }
+
     private static int count(int had, long bytes, int nodes, Capacity each) {
         Placement placement = Placement.DEFAULT.heldAs(List.of(new Sharding(Collections.nCopies(had, List.of("a")))));
         return AutoShards.count(placement, bytes, nodes, () -> Collections.nCopies(nodes, each));

@@ -7,6 +7,7 @@ import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -78,6 +79,44 @@ class ShardingTest {
 
         assertThat(Placement.FAMILY.decoder().apply(stored)).isEqualTo(Placement.DEFAULT.heldBy(List.of("a")));
         assertThat(Cbor.encode(Placement.DEFAULT.heldBy(List.of("a")))).isEqualTo(stored);
+    }
+
+    @Test
+    void theBalancerLeavesShardsAsTheyWereDealt() {
+        for (int nodeCount = 4; nodeCount <= 40; nodeCount++) {
+            for (int count = 1; count <= 64; count *= 2) {
+                Sharding dealt = Sharding.deal(count, 3, nodes(nodeCount), _ -> "", _ -> Long.MAX_VALUE);
+
+                assertThat(balanced(dealt, nodeCount, false))
+                        .as(nodeCount + " nodes")
+                        .isEqualTo(dealt);
+            }
+        }
+    }
+
+    @Test
+    void shardsSpreadToNewNodesButNotDuringAnUpload() {
+        Sharding dealt = Sharding.deal(16, 3, nodes(6), _ -> "", _ -> 16);
+
+        Sharding spread = balanced(dealt, 12, false);
+
+        assertThat(nodes(12)).allMatch(node -> spread.shardsOf(node).size() == 4);
+        assertThat(balanced(dealt, 12, true)).isEqualTo(dealt);
+    }
+
+    private static Sharding balanced(Sharding dealt, int nodeCount, boolean hasUpload) {
+        List<String> nodes = nodes(nodeCount);
+        Placement placement = Placement.DEFAULT.heldAs(List.of(dealt));
+        for (int round = 0; round < 20; round++) {
+            TableMoves table = new TableMoves("t", placement);
+            List<Moves.Held> pieces = table.pieces(6L << 30, 0, hasUpload, nodes, _ -> 1);
+            Map<String, List<String>> plan = Moves.plan(pieces, nodes, _ -> true, _ -> false, _ -> "", Map.of(), 1000);
+            if (plan.isEmpty()) {
+                return placement.present();
+            }
+            placement = table.after(plan);
+        }
+        throw new AssertionError("the placement keeps changing");
     }
 
     private static List<String> nodes(int count) {
