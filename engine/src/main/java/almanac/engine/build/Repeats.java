@@ -20,6 +20,7 @@ import almanac.format.keyed.Slice;
 import almanac.format.rows.OpenRows;
 import almanac.format.snapshot.Table;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,17 @@ public final class Repeats {
     /** How many keys the upload has that show nowhere, since merges have removed their rows. */
     public synchronized long removedByMerges() {
         return removed.getLongCardinality();
+    }
+
+    /** Those of some keys that are not among the {@link #removedByMerges}. */
+    public List<Key> unsentAmong(List<Key> keys, PreviousFile previous, Table table) {
+        List<Key> unsent = new ArrayList<>();
+        previous.open(table).rows().lookUp(keys, (index, _, number) -> {
+            if (number < 0 || !removed.contains((int) number)) {
+                unsent.add(keys.get(index));
+            }
+        });
+        return unsent;
     }
 
     /** The upload has that row's key among its new rows too, where it counts. Any thread. */

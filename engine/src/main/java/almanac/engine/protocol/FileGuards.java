@@ -36,9 +36,16 @@ final class FileGuards {
         }
     }
 
+    static long mostRemoved(long previousRows, double percent) {
+        return BigDecimal.valueOf(percent)
+                .multiply(BigDecimal.valueOf(previousRows))
+                .movePointLeft(2)
+                .longValue();
+    }
+
     static void checkRemoved(long removed, long previousRows, double mostPercent) {
         BigDecimal most = BigDecimal.valueOf(mostPercent).stripTrailingZeros();
-        if (BigDecimal.valueOf(100 * removed).compareTo(most.multiply(BigDecimal.valueOf(previousRows))) > 0) {
+        if (removed > mostRemoved(previousRows, mostPercent)) {
             throw ErrorCode.TOO_MANY_REMOVED
                     .because(
                             "The file would take out " + removed + " of the previous one's " + previousRows

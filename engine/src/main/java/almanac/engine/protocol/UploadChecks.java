@@ -177,13 +177,19 @@ public final class UploadChecks {
                     merged != null);
         }
         FileChanges changes = replacement.knownChanges();
-        // Until later merges are in its file, the keys that they added look removed.
-        boolean isUpToDate = merged != null
-                || current.base().replacedAt()
-                        <= Math.max(base, replacement.overlaid().through());
-        if (guardsRemovals(current) && changes != null && isUpToDate) {
-            FileGuards.checkRemoved(changes.removed(), originIn(current).rows(), policy.effectiveMaxRemovedPercent());
+        // After later merges a replace's changes are not against its base. Its builder has counted those.
+        if (guardsRemovals(current) && changes != null && !takesLaterMerges(current)) {
+            checkRemoved(current, changes.removed());
         }
+    }
+
+    /** How many keys it may take out of the file that it is set against. */
+    public long mostRemoved(Table current) {
+        return FileGuards.mostRemoved(originIn(current).rows(), policy.effectiveMaxRemovedPercent());
+    }
+
+    public void checkRemoved(Table current, long removed) {
+        FileGuards.checkRemoved(removed, originIn(current).rows(), policy.effectiveMaxRemovedPercent());
     }
 
     /** Throws if later merges must be put into a file with other columns than theirs, which are the table's. */
@@ -224,7 +230,7 @@ public final class UploadChecks {
         return ErrorCode.CONFLICT.because(message).with("version", current.version());
     }
 
-    private AlmanacException expired() {
+    public AlmanacException expired() {
         return ErrorCode.VERSION_EXPIRED.because(
                 "The base " + base + " is older than the table's history. Start again from the current version.");
     }

@@ -22,12 +22,35 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keys of one slice of a table, in order, and what any files have of them. Tasks only. */
-record SomeKeys(Node node, TableName name, Table table, SliceReader reader, Lane lane, Slice slice, List<Key> list) {
+public record SomeKeys(
+        Node node, TableName name, Table table, SliceReader reader, Lane lane, Slice slice, List<Key> list) {
     /** Those at the positions that pass. */
     SomeKeys where(IntPredicate test) {
         List<Key> some = node.compute(() ->
                 IntStream.range(0, list.size()).filter(test).mapToObj(list::get).toList());
+        return only(some);
+    }
+
+    public SomeKeys only(List<Key> some) {
         return new SomeKeys(node, name, table, reader, lane, slice, some);
+    }
+
+    /** Those that have no row in a file. It holds only a slice's worth of their rows at a time. */
+    public SomeKeys lackingIn(FileLayer file) {
+        long rowBytes = Math.max(1, file.stack().likelyBytesOf(1));
+        int atOnce = (int) Math.max(1, node.sizes().sliceBytes() / rowBytes);
+        List<Key> lacking = new ArrayList<>();
+        for (int from = 0; from < list.size(); from += atOnce) {
+            SomeKeys some = only(list.subList(from, Math.min(list.size(), from + atOnce)));
+            List<byte @Nullable []> rows = some.rowsIn(file);
+            lacking.addAll(some.where(index -> rows.get(index) == null).list());
+        }
+        return only(lacking);
+    }
+
+    /** How many have a row in a file. */
+    public int countIn(FileLayer file) {
+        return list.size() - lackingIn(file).list().size();
     }
 
     Values find(List<Layer> layers) {

@@ -22,6 +22,7 @@ import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Overlaid;
 import almanac.engine.rebase.Replacement;
 import almanac.format.bytes.Address;
+import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
@@ -54,6 +55,7 @@ final class NextFile {
     private long widenedAt;
     private boolean isWidened;
     private @Nullable Table builtOn;
+    private UnaryOperator<List<Key>> unsent = UnaryOperator.identity();
 
     /** {@code checkedTable} gives the table as it is now, and throws if the upload has no chance any more. */
     NextFile(
@@ -135,6 +137,11 @@ final class NextFile {
         return builtOn != null ? builtOn : checkedTable.get();
     }
 
+    /** Of keys that the built file lacks. It may {@linkplain Replacement#lacking lack} some that were sent. */
+    List<Key> unsentAmong(List<Key> lacking) {
+        return unsent.apply(lacking);
+    }
+
     /** As much of the table as a dry run must compare with the file that was built. */
     Table toCompare(Table table) {
         return merge == null ? table : merge.narrowed(table);
@@ -151,6 +158,7 @@ final class NextFile {
         boolean marksRows = parts.stream().anyMatch(part -> part.repeated() != null);
         Table compared = marksRows ? lastWithColumns(table, schema) : table;
         Repeats repeats = Repeats.of(node, parts, compared, arrivals.previous);
+        unsent = keys -> repeats.removedByMerges() == 0 ? keys : repeats.unsentAmong(keys, arrivals.previous, compared);
         DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
         // A file that was opened for comparing may have had fewer columns.
         Replacement built = table.widenedAt() > upload.base()

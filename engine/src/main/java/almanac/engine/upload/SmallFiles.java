@@ -102,7 +102,13 @@ final class SmallFiles {
                 : new SmallFile(
                         header,
                         table.snapshot().seed(),
-                        WholeFileChanges.counted(node, log.workshop().local(), draft, table, built),
+                        WholeFileChanges.counted(
+                                node,
+                                log.workshop().local(),
+                                draft,
+                                table,
+                                built,
+                                draft.checks().guardsRemovals(table)),
                         totals.digest(),
                         rules,
                         table.base().version(),

@@ -228,7 +228,7 @@ final class UploadWorkflow {
     private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Condition> pins) {
         Prepared work = staged(built);
         if (upload.plan() instanceof UploadPlan.Replace) {
-            work = withHeadStart(work);
+            work = withHeadStart(withinRemovals(work));
         }
         // A merge's dry run has read the rows of just one file.
         work = built.merged() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work);
@@ -260,6 +260,11 @@ final class UploadWorkflow {
         var _ = staging.findRoom(work.replacement().file());
     }
 
+    private Prepared withinRemovals(Prepared work) {
+        Removals removals = new Removals(node, workshop.local(), upload, work.table(), next::unsentAmong);
+        return new Prepared(work.table(), removals.checked(work.replacement()), work.rebased());
+    }
+
     /** With the merges so far in its file, which may then turn out to be the table's. */
     private Prepared withHeadStart(Prepared work) {
         Table table = fittingTable();
@@ -272,7 +277,7 @@ final class UploadWorkflow {
                 && node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) == null) {
             file = file.unchanged();
         }
-        file = WholeFileChanges.counted(node, workshop.local(), upload, table, file);
+        file = WholeFileChanges.counted(node, workshop.local(), upload, table, file, /* areNeeded= */ false);
         upload.checks().checkGuards(table, file);
         return new Prepared(table, file, arrivals.headStart.before(table, file, objects::writer));
     }

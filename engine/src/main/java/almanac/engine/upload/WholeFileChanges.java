@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Counts what a file that is stored whole changes in the table's last one. A difference has its counts anyway. Tasks only. */
 final class WholeFileChanges {
-    /** Larger files are compared only for a guard, since that takes as long as a dry run. */
+    /** Larger files are compared only where a guard is in doubt, since that takes as long as a dry run. */
     private static final long SMALL_ROWS = 100_000;
 
     private WholeFileChanges() {}
@@ -27,8 +27,8 @@ final class WholeFileChanges {
     }
 
     /** The replacement, with its counts if they are cheap or needed. Only then does it fail for want of the last file. */
-    static Replacement counted(Node node, LocalTables local, Upload upload, Table table, Replacement whole) {
-        boolean areNeeded = upload.checks().guardsRemovals(table);
+    static Replacement counted(
+            Node node, LocalTables local, Upload upload, Table table, Replacement whole, boolean areNeeded) {
         if (whole.knownChanges() != null || !(areNeeded || areCheap(table, whole))) {
             return whole;
         }

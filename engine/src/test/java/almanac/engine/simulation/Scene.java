@@ -95,6 +95,10 @@ final class Scene {
         play(DAY_MILLIS, new Settings.Sizes(100, 100, 1500, 8000, 3000, 3000, 20_000, 20), 50, script);
     }
 
+    static void withSizes(Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
+        play(DAY_MILLIS, sizes, rowsPerChunk, script);
+    }
+
     /** With a short history, and a way back that lasts ten times as long. */
     static void withLateUndos(boolean isLarge, Consumer<Scene> script) {
         play(SHORT_HISTORY_MILLIS, 10 * SHORT_HISTORY_MILLIS, isLarge ? TINY : Settings.Sizes.DEFAULT, 8, script);

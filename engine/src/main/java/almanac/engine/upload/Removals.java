@@ -1,0 +1,93 @@
+package almanac.engine.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.history.History;
+import almanac.engine.history.Traces;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadChecks;
+import almanac.engine.rebase.Replacement;
+import almanac.engine.rebase.SomeKeys;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.Nearby;
+import almanac.engine.storage.SliceReader;
+import almanac.format.cells.Key;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Holds a replace to {@code max_removed_percent}, which sets the file as it was sent against the file at its base. So no later
+ * commit changes the verdict. A refusal always has the exact count. Tasks only.
+ *
+ * @param table the one that the file was built on, which may have merges from after the base
+ * @param unsent picks those that were not sent among keys that the built file lacks
+ */
+record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryOperator<List<Key>> unsent) {
+    /** Takes a file that no merge has been put into. It comes back with its changes, if they had to be counted. */
+    Replacement checked(Replacement sent) {
+        UploadChecks checks = upload.checks();
+        if (!checks.guardsRemovals(table)) {
+            return sent;
+        }
+        long most = checks.mostRemoved(table);
+        List<Run> trail = table.lineage().trail().after(upload.base());
+        long named = trail.stream().mapToLong(run -> run.inserts().rows()).sum();
+        long growth = sent.file().rows() - table.base().file().rows();
+        if (sent.knownChanges() == null
+                && !WholeFileChanges.areCheap(table, sent)
+                && explaining(() -> new AddedKeys(node, upload.table(), table, sent.file())
+                        .areSurelyAtMost(most - named + growth))) {
+            return sent;
+        }
+        Replacement counted = WholeFileChanges.counted(node, local, upload, table, sent, true);
+        long removed = requireNonNull(counted.knownChanges()).removed();
+        if (removed + named > most) {
+            checks.checkRemoved(table, removed + explaining(() -> moreAtBase(trail, sent)));
+        }
+        return counted;
+    }
+
+    /** How many more keys it takes out of the file at its base than out of the table's. Only named ones can differ. */
+    private long moreAtBase(List<Run> trail, Replacement sent) {
+        if (trail.isEmpty()) {
+            return 0;
+        }
+        SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
+        int bits = Traces.sliceBits(node, trail);
+        long more = 0;
+        for (Slice slice : Slice.ALL.split(bits)) {
+            more += node.workspace()
+                    .with(upload.table().tenant(), Traces.HEAP_FACTOR * (Run.bytes(trail) >> bits), () -> {
+                        List<Key> named = Traces.keysAfter(node, reader, trail, upload.base(), slice);
+                        SomeKeys lacking = new SomeKeys(node, upload.table(), table, reader, Lane.BULK, slice, named)
+                                .lackingIn(sent.fileOver(table));
+                        SomeKeys left = lacking.only(unsent.apply(lacking.list()));
+                        return countAtBase(left) - lacking.countIn(table.base().file());
+                    });
+        }
+        return more;
+    }
+
+    private int countAtBase(SomeKeys keys) {
+        if (keys.list().isEmpty() || upload.base() == 0) {
+            return 0;
+        }
+        return History.unlessExpired(node, upload.table(), () -> {
+            Table then = new History(node).recorded(table, upload.base());
+            if (then == null) {
+                throw upload.checks().expired();
+            }
+            return keys.countIn(then.base().file());
+        });
+    }
+
+    private <T> T explaining(Supplier<T> read) {
+        return node.damage().explaining(upload.table(), read);
+    }
+}
