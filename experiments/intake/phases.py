@@ -2,14 +2,15 @@
 """Runs `almanac bench replace`, and ends its output with where the CPU went while the file was sent, and after its last byte.
 
 usage: phases.py COMMAND...
-A cell is a kind of thread with its CPU seconds, of which so many in the kernel (k), and its busiest thread's share if that is high.
+A cell is a kind of thread with its CPU seconds, of which so many in the kernel (k), the seconds that it waited for a core (w), and its busiest thread's share if that is high.
 """
 import collections, glob, os, re, subprocess, sys, threading, time
 
 mark = f"PHASES={os.getpid()}".encode()
 command = subprocess.Popen(sys.argv[1:], env=os.environ | {"PHASES": str(os.getpid())}, stdout=subprocess.PIPE, text=True)
 roles, samples, replaces, kept, ready = {}, collections.deque(maxlen=1500), [], [], threading.Event()
-SHORT = {"vert.x-eventloo": "loop", "ForkJoinPool": "engine", "copy-download": "index", "store-stream": "stream", "store-bulk-writ": "write"}
+SHORT = {"vert.x-eventloo": "loop", "ForkJoinPool": "engine", "copy-download": "index", "store-stream": "stream", "store-bulk-writ": "write",
+         "parse-bulk": "parse", "parse-hash": "hash", "parse-reading": "cut", "http-worker": "join"}
 
 
 def role_of(process):
@@ -36,7 +37,9 @@ def sample():
                 with open(f"{process}/task/{task}/stat", "rb", buffering=0) as file:
                     name, rest = file.read().split(b"(", 1)[1].rsplit(b")", 1)
                 user, kernel = rest.split(None, 13)[11:13]
-                found[task] = (roles[process], name, int(user) / 100, int(kernel) / 100)
+                with open(f"{process}/task/{task}/schedstat", "rb", buffering=0) as file:
+                    waited = int(file.read().split()[1]) / 1e9
+                found[task] = (roles[process], name, int(user) / 100, int(kernel) / 100, waited)
         except (OSError, IndexError):
             pass
     machine = [int(n) / 100 for n in open("/proc/stat").readline().split()[1:]]
@@ -52,16 +55,17 @@ def watch():
 
 def show(label, start, end):
     (then, before, written, was), (now, after, total, machine) = (min(samples, key=lambda s: abs(s[0] - t)) for t in (start, end))
-    used, kernel, busiest = (collections.Counter() for _ in range(3))
-    for task, (role, name, user, system) in after.items():
-        _, _, user_before, system_before = before.get(task, (0, 0, 0, 0))
+    used, kernel, waits, busiest = (collections.Counter() for _ in range(4))
+    for task, (role, name, user, system, waited) in after.items():
+        _, _, user_before, system_before, waited_before = before.get(task, (0, 0, 0, 0, 0))
         kind, seconds = kind_of(role, name.decode()), user + system - user_before - system_before
         used[kind] += seconds
         kernel[kind] += system - system_before
+        waits[kind] += waited - waited_before
         busiest[kind] = max(busiest[kind], seconds / max(now - then, 0.01))
     spent = [b - a for a, b in zip(was, machine)]
     return (f"{label} {now - then:.1f} s: {sum(used.values()):.0f} CPU s, idle {spent[3] + spent[4]:.0f}, steal {spent[7]:.1f}, disk {total - written:.0f} MB: "
-            + "; ".join(f"{kind} {seconds:.1f}" + (f" k{kernel[kind]:.1f}" if kernel[kind] > 0.5 else "") + (f" {busiest[kind]:.0%}" if busiest[kind] > 0.5 else "")
+            + "; ".join(f"{kind} {seconds:.1f}" + (f" k{kernel[kind]:.1f}" if kernel[kind] > 0.5 else "") + f" w{waits[kind]:.1f}" + (f" {busiest[kind]:.0%}" if busiest[kind] > 0.5 else "")
                         for kind, seconds in sorted(used.items()) if seconds > 0.1 * (now - then) + 0.1))
 
 
