@@ -1,6 +1,5 @@
 package almanac.format.rows;
 
-import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Output;
 import almanac.format.bytes.Words;
@@ -12,12 +11,11 @@ import java.util.Arrays;
 
 /**
  * The keys of one partition of an index that have several rows. An instance gathers them, in memory that follows the
- * partition's slots and not its rows. One thread at a time.
+ * partition's keys and not its rows. One thread at a time.
  *
  * <pre>
  * entry  the position of the key's first row (long); its hash's top bits, whether any two rows differ, and the position of
  *        its last (long); its number of rows, a check (ints)
- * end    an entry of no rows
  * </pre>
  */
 public final class DuplicateList {
@@ -27,7 +25,6 @@ public final class DuplicateList {
     private static final int COUNT_AT = 2 * Long.BYTES;
     private static final int HASH_BITS = 12;
     private static final long DIFFERS = Long.MIN_VALUE >>> HASH_BITS;
-    private static final int WRITTEN_AT_ONCE = 2048 * ENTRY_BYTES;
 
     /** Bound the duplicates that are read at once. */
     private static final long SLICE_ROWS = 128 << 10;
@@ -36,13 +33,15 @@ public final class DuplicateList {
 
     private final IndexLayout layout;
 
-    /** By slot, and empty until there is a duplicate. */
-    private long[] lasts = new long[0];
+    /** By group and by the key's number in it. They reach no further than there are duplicates. */
+    private final long[][] lasts;
 
-    private int[] repeats = new int[0];
+    private final int[][] repeats;
 
     DuplicateList(IndexLayout layout) {
         this.layout = layout;
+        lasts = new long[layout.groups][0];
+        repeats = new int[layout.groups][0];
     }
 
     /** Of the slices in which a set's duplicates are read. Each lies within one partition. */
@@ -52,61 +51,53 @@ public final class DuplicateList {
         return Math.clamp(forSize, IndexLayout.partitionBitsOf(set), HASH_BITS);
     }
 
-    /** Another row has the key of that slot, which counts through all the lines. A key's rows come in order. */
-    void add(int slot, long hash, long position, boolean differsFromFirst) {
-        if (lasts.length == 0) {
-            lasts = new long[layout.lines * layout.slots];
-            repeats = new int[lasts.length];
+    /** Another row has the key with that number in its group. A key's rows come in order. */
+    void add(int group, int key, long hash, long position, boolean differsFromFirst) {
+        if (key >= lasts[group].length) {
+            lasts[group] = Arrays.copyOf(lasts[group], key + 1 + key / 8);
+            repeats[group] = Arrays.copyOf(repeats[group], lasts[group].length);
         }
-        lasts[slot] = (hash & ~(-1L >>> HASH_BITS)) | (differsFromFirst ? DIFFERS : lasts[slot] & DIFFERS) | position;
-        repeats[slot]++;
+        long differs = differsFromFirst ? DIFFERS : lasts[group][key] & DIFFERS;
+        lasts[group][key] = (hash & ~(-1L >>> HASH_BITS)) | differs | position;
+        repeats[group][key]++;
     }
 
-    void write(int partition, byte[] lines, Output output) {
+    /** Writes the entries, which follow so many lines, and returns their number. */
+    int write(WaitingRows firsts, long salt, int lines, Output output) {
         Checks checks = new Checks();
-        byte[] entries = new byte[lasts.length == 0 ? ENTRY_BYTES : WRITTEN_AT_ONCE];
-        int number = layout.lines;
-        int at = 0;
-        for (int slot = 0; slot < repeats.length; slot++) {
-            if (repeats[slot] > 0) {
-                Words.set(
-                        entries,
-                        at,
-                        layout.positionIn(lines, slot / layout.slots * IndexLayout.LINE_BYTES, slot % layout.slots));
-                Words.set(entries, at + Long.BYTES, lasts[slot]);
-                Words.setInt(entries, at + COUNT_AT, repeats[slot] + 1);
-                checks.seal(entries, at, CHECKED_BYTES, layout.salt(partition), number++);
-                at = (at + ENTRY_BYTES) % entries.length;
-                if (at == 0) {
-                    output.write(entries, entries.length);
+        byte[] entry = new byte[ENTRY_BYTES];
+        int count = 0;
+        for (int group = 0; group < repeats.length; group++) {
+            for (int key = 0; key < repeats[group].length; key++) {
+                if (repeats[group][key] > 0) {
+                    Words.set(entry, 0, layout.positionOf(firsts.array()[firsts.start(group) + key]));
+                    Words.set(entry, Long.BYTES, lasts[group][key]);
+                    Words.setInt(entry, COUNT_AT, repeats[group][key] + 1);
+                    checks.seal(entry, 0, CHECKED_BYTES, salt, lines + count++);
+                    output.write(entry, ENTRY_BYTES);
                 }
             }
         }
-        Arrays.fill(entries, at, at + CHECKED_BYTES, (byte) 0);
-        checks.seal(entries, at, CHECKED_BYTES, layout.salt(partition), number);
-        output.write(entries, at + ENTRY_BYTES);
+        return count;
     }
 
     /** The records of a slice's {@link Duplicate}s, in key order. The file is that of its partition. */
-    static byte[] read(OpenRows rows, IndexLayout layout, Source file, Slice slice) {
+    static byte[] read(OpenRows rows, IndexLayout layout, IndexFile file, Slice slice) {
         Checks checks = new Checks();
         FrameReader reader = new FrameReader(0);
         RecordSorter sorter = new RecordSorter(rows.hash(), 0);
         byte[] entry = new byte[ENTRY_BYTES];
-        int number = layout.lines;
-        for (long at = layout.linesBytes(); at + ENTRY_BYTES <= file.size(); at += ENTRY_BYTES) {
-            file.copy(at, entry, 0, ENTRY_BYTES);
-            checks.verify(entry, 0, CHECKED_BYTES, layout.salt(layout.partition(slice.firstHash())), number++);
-            if (Words.getInt(entry, COUNT_AT) == 0) {
-                Encoder sorted = new Encoder();
-                sorter.visit(Slice.ALL, (only, _) -> only.first(), (_, record) -> record.copyTo(sorted));
-                return sorted.toBytes();
-            }
+        long salt = layout.salt(layout.partition(slice.firstHash()));
+        for (int number = 0; number < file.duplicates(); number++) {
+            file.source().copy(file.offsetOfDuplicate(number), entry, 0, ENTRY_BYTES);
+            checks.verify(entry, 0, CHECKED_BYTES, salt, file.lines() + number);
             if (slice.holds(Words.get(entry, Long.BYTES))) {
                 sorter.addAll(recordOf(entry, rows, reader));
             }
         }
-        throw new CorruptFileException("a table's index has been cut short");
+        Encoder sorted = new Encoder();
+        sorter.visit(Slice.ALL, (only, _) -> only.first(), (_, record) -> record.copyTo(sorted));
+        return sorted.toBytes();
     }
 
     private static Records recordOf(byte[] entry, OpenRows rows, FrameReader reader) {

@@ -143,6 +143,19 @@ final class FrameReader {
         return span * Frame.SPAN_BYTES + (mark & ~(-1 << Frame.MARK_OFFSET_BITS));
     }
 
+    /** In one copy, which the processor reads ahead of. */
+    private void loadMany(OpenFrame in, int to) {
+        int length = (Blocks.upTo(to) - Blocks.of(end)) * Blocks.BYTES;
+        byte[] bytes = window.reach(end - start + length + Blocks.BYTES);
+        in.expect(end, to);
+        in.source().copy(in.offsetOf(Blocks.of(end)), bytes, end - start, length);
+        for (int block = Blocks.of(end), at = end - start; end < to; block++, at += Blocks.BYTES) {
+            checks.verify(bytes, at, Blocks.PAYLOAD_BYTES, in.frame().salt(), block);
+            System.arraycopy(bytes, at, bytes, end - start, Blocks.PAYLOAD_BYTES);
+            end += Blocks.PAYLOAD_BYTES;
+        }
+    }
+
     /** Each block is laid over the check of the one before, which joins their payloads. */
     @SuppressWarnings("ReferenceEquality")
     private void loadBlocks(OpenFrame in, int from, int to) {
@@ -152,10 +165,10 @@ final class FrameReader {
             start = first;
             end = first;
         }
-        byte[] bytes = window.reach(to - first + Blocks.BYTES);
         if (to - end > PAGE_BYTES) {
-            in.expect(end, to);
+            loadMany(in, to);
         }
+        byte[] bytes = window.reach(to - first + Blocks.BYTES);
         for (int block = Blocks.of(end); end < to; block++, end += Blocks.PAYLOAD_BYTES) {
             in.source().copy(in.offsetOf(block), bytes, end - first, Blocks.BYTES);
             checks.verify(bytes, end - first, Blocks.PAYLOAD_BYTES, in.frame().salt(), block);

@@ -6,13 +6,12 @@ import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
 
 /**
- * Where things are in the index of some rows. It all follows from their catalogs, so every node makes the same bytes, and an
- * index needs no header. The top bits of a key's hash choose its partition, and each partition is a file.
+ * Where things are in the index of some rows. Every node makes the same bytes. The top bits of a key's hash choose its
+ * partition, which is an {@link IndexFile}. Lower bits choose a group of its lines, and one of those.
  *
  * <pre>
- * file   its lines, and then its {@link DuplicateList}
  * line   64 bytes: a tag for each slot (a byte of the hash; 0 is empty), an entry for each, a check (int).
- *        A full line goes on in the next, and the last in the first
+ *        A full line goes on in the next
  * entry  the position of a key's first row, and above it as many more bits of the hash as there is room for
  * </pre>
  */
@@ -20,7 +19,7 @@ public final class IndexLayout {
     static final int LINE_BYTES = 64;
     static final int CHECKED_BYTES = LINE_BYTES - Integer.BYTES;
 
-    static final int MAX_SLOTS = 16;
+    private static final int MAX_SLOTS = 16;
     private static final int USUAL_SLOTS = 12;
     private static final double LOAD = 0.86;
 
@@ -32,11 +31,23 @@ public final class IndexLayout {
 
     private static final long PARTITION_RECORD_BYTES = 32 << 20;
 
+    /** A group has about so many rows, which fit a core's cache. */
+    private static final int GROUP_ROWS = 5000;
+
+    /** The bits of a hash that choose a line, and above them a group. Rows in the order of their hashes are spread over both. */
+    private static final int LINE_SHIFT = 20;
+
+    private static final int LINE_BITS = 14;
+    private static final int GROUP_BITS = 20;
+    private static final int MAX_ENTRY_BITS = Long.SIZE - LINE_BITS - Byte.SIZE;
+
     final int partitionBits;
     final int slots;
 
     /** Of each partition. */
-    final int lines;
+    final int groups;
+
+    private final int usualRows;
 
     private final long salt;
     private final int positionBits;
@@ -55,10 +66,9 @@ public final class IndexLayout {
         partitionBits = partitionBitsOf(rows.set());
         positionBits = Math.max(leastPositionBits, Words.width(rows.positions()));
         slots = Math.min(MAX_SLOTS, CHECKED_BYTES * Byte.SIZE / (Byte.SIZE + LEAST_MORE_BITS + positionBits));
-        entryBits = CHECKED_BYTES * Byte.SIZE / slots - Byte.SIZE;
-        double keys = (double) rows.set().rows() / partitions();
-        // However few the rows, chance never fills a partition.
-        lines = (int) Math.ceil(Math.max(keys / LOAD, keys + 12 * Math.sqrt(keys) + 32) / slots);
+        entryBits = Math.min(MAX_ENTRY_BITS, CHECKED_BYTES * Byte.SIZE / slots - Byte.SIZE);
+        usualRows = (int) Math.max(1, rows.set().rows() / partitions());
+        groups = Math.ceilDiv(usualRows, GROUP_ROWS);
     }
 
     /** A partition lies within one shard. */
@@ -82,13 +92,18 @@ public final class IndexLayout {
         return 1 << partitionBits;
     }
 
-    /** Of a partition in which no key is repeated. */
-    public int fileBytes() {
-        return linesBytes() + DuplicateList.ENTRY_BYTES;
+    /** About those of a partition. */
+    public long fileBytes() {
+        return (long) groups * groupLinesFor(usualRows) * LINE_BYTES;
     }
 
-    int linesBytes() {
-        return lines * LINE_BYTES;
+    int usualGroupRows() {
+        return usualRows / groups;
+    }
+
+    /** For a partition with so many rows. */
+    int groupLinesFor(int rows) {
+        return Math.max(1, (int) Math.ceil(rows / LOAD / slots / groups));
     }
 
     long salt(int partition) {
@@ -99,12 +114,29 @@ public final class IndexLayout {
         return KeyHash.partition(hash, partitionBits);
     }
 
-    int line(long hash) {
-        return (int) ((hash << partitionBits >>> 32) * lines >>> 32);
+    int group(long hash) {
+        return (int) ((hash >>> (LINE_SHIFT + LINE_BITS) & ~(-1L << GROUP_BITS)) * groups >>> GROUP_BITS);
     }
 
-    int after(int line) {
-        return line + 1 == lines ? 0 : line + 1;
+    int line(long hash, IndexFile partition) {
+        return group(hash) * partition.groupLines() + lineOfWaiting(lineBitsOnTop(hash), partition.groupLines());
+    }
+
+    /** All that a row's group needs of it. From the top: the bits that choose its line, its tag, its entry. */
+    long waiting(long hash, long position) {
+        return lineBitsOnTop(hash)
+                | (long) tag(hash) << MAX_ENTRY_BITS
+                | (moreBits(hash) & ~(-1L << MAX_ENTRY_BITS))
+                | position;
+    }
+
+    /** Within its group. */
+    static int lineOfWaiting(long row, int groupLines) {
+        return (int) ((row >>> (Long.SIZE - LINE_BITS)) * groupLines >>> LINE_BITS);
+    }
+
+    static byte tagOfWaiting(long row) {
+        return (byte) (row >>> MAX_ENTRY_BITS);
     }
 
     /** A bit for each slot of the line at an offset that has the hash's tag. */
@@ -125,40 +157,16 @@ public final class IndexLayout {
         return position >>> positionBits == 0 ? position : -1;
     }
 
-    long positionIn(byte[] bytes, int line, int slot) {
-        return positionOf(Words.bitsFrom(bytes, line + slots, slot * entryBits));
-    }
-
-    /** With further bits of the hash above it, which no line keeps. */
-    long entry(long hash, long position) {
-        return moreBits(hash) | position;
-    }
-
-    byte beyondEntry(long entry) {
-        return (byte) (entry >>> entryBits);
-    }
-
     long positionOf(long entry) {
         return entry & ~(-1L << positionBits);
-    }
-
-    /** As much of a hash as its line keeps. */
-    long hashOf(int tag, long entry) {
-        return entry >>> positionBits << Byte.SIZE | tag;
     }
 
     int bitOfEntry(int slot) {
         return slots * Byte.SIZE + slot * entryBits;
     }
 
-    /** Fills the line's first empty slot, which is that one. */
-    void put(byte[] bytes, int line, int slot, int tag, long entry) {
-        bytes[line + slot] = (byte) tag;
-        // The word that ends with the entry, so that no write reaches into the next cache line.
-        int bit = bitOfEntry(slot);
-        int word = ((bit + entryBits - 1) >>> 3) - (Long.BYTES - 1);
-        long kept = entry & ~(-1L << entryBits);
-        Words.set(bytes, line + word, Words.get(bytes, line + word) | kept << (bit - word * Byte.SIZE));
+    private static long lineBitsOnTop(long hash) {
+        return hash >>> LINE_SHIFT << (Long.SIZE - LINE_BITS);
     }
 
     private long moreBits(long hash) {

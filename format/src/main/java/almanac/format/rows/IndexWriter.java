@@ -10,7 +10,7 @@ import almanac.format.codec.Stripes;
  */
 public final class IndexWriter {
     private final OpenRows rows;
-    private final IndexLines lines;
+    private final WaitingRows waiting;
     private final PackedKeys keys;
     private final FrameReader reader = new FrameReader(0);
 
@@ -18,20 +18,31 @@ public final class IndexWriter {
     @SuppressWarnings("unused")
     private int loaded;
 
-    private IndexWriter(OpenRows rows, IndexLines lines) {
+    private IndexWriter(OpenRows rows, WaitingRows waiting) {
         this.rows = rows;
-        this.lines = lines;
+        this.waiting = waiting;
         keys = new PackedKeys(rows.hash());
     }
 
     /** Every block that has rows of the partition is checked. */
     public static void write(OpenRows rows, IndexLayout layout, int partition, Output output) {
-        IndexWriter writer = new IndexWriter(rows, new IndexLines(rows, layout));
+        DuplicateList duplicates = new DuplicateList(layout);
+        WaitingRows waiting = new WaitingRows(rows, layout, duplicates);
+        IndexWriter writer = new IndexWriter(rows, waiting);
         int stripes = Stripes.COUNT >> layout.partitionBits;
         for (int file = 0; file < rows.set().files().size(); file++) {
             writer.addFile(file, partition * stripes, (partition + 1) * stripes);
         }
-        writer.lines.write(partition, output);
+        int groupLines = layout.groupLinesFor(waiting.count());
+        IndexLines lines = new IndexLines(layout, partition, groupLines, output);
+        for (int group = 0; group < layout.groups; group++) {
+            waiting.dropRepeats(group);
+            lines.add(waiting.array(), waiting.start(group), waiting.end(group));
+        }
+        int count = lines.finish();
+        long salt = layout.salt(partition);
+        IndexFile.writeEnd(groupLines, count, duplicates.write(waiting, salt, count, output), salt, output);
+        waiting.release();
     }
 
     /** The frames' reads overlap, if the file is on a disk. */
@@ -61,7 +72,7 @@ public final class IndexWriter {
         for (int at = start, end = start + to - from; at < end; ) {
             long position = rows.firstPosition(number) + (from + at - start) / frame.unit();
             at = keys.read(frame.codec(), frame.isEven(), reader.bytes(), at, end);
-            lines.add(keys.hashes(), position, keys.places(), keys.count());
+            waiting.add(keys.hashes(), position, keys.places(), keys.count());
         }
     }
 }

@@ -33,23 +33,21 @@ public final class IndexedRows {
     private final OpenRows rows;
     private final IndexLayout layout;
     private final StripeSet stripes;
-    private final Source[] index;
+    private final IndexFile[] index;
     private final int usualRowBytes;
 
     /** Each partition of these stripes has its file, in order. */
     public IndexedRows(OpenRows rows, IndexLayout layout, StripeSet stripes, List<? extends Source> indexFiles) {
-        if (indexFiles.stream().anyMatch(file -> file.size() < layout.fileBytes())) {
-            throw new CorruptFileException("a table's index has been cut short");
-        }
         this.rows = rows;
         this.layout = layout;
         this.usualRowBytes =
                 (int) (rows.set().recordBytes() / Math.max(1, rows.set().rows()));
         this.stripes = stripes;
-        index = new Source[layout.partitions()];
-        Arrays.fill(index, MISSING);
+        index = new IndexFile[layout.partitions()];
+        Arrays.fill(index, new IndexFile(MISSING, 0, 0, 0));
         Iterator<? extends Source> files = indexFiles.iterator();
-        stripes.shards(layout.partitions()).forEach(partition -> index[partition] = files.next());
+        stripes.shards(layout.partitions())
+                .forEach(partition -> index[partition] = IndexFile.open(files.next(), layout.salt(partition)));
     }
 
     public StripeSet stripes() {
@@ -89,6 +87,6 @@ public final class IndexedRows {
 
     /** Whether any key of its stripes is in several rows. */
     public boolean repeatsKeys() {
-        return Arrays.stream(index).anyMatch(file -> file.size() > layout.fileBytes());
+        return Arrays.stream(index).anyMatch(file -> file.duplicates() > 0);
     }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,6 +62,17 @@ class RowSetTest {
 
         assertThat(loaded.rows.layout().partitions()).isEqualTo(4);
         assertFinds(chunks, loaded);
+    }
+
+    /** As in the first or last lines of a small table's export, which is in that order. One partition has all the rows. */
+    @Example
+    void keysFromANarrowRangeOfHashesAreFound() {
+        assertFindsThoseWhoseHashes(300_000, hash -> hash >>> 60 == 15);
+    }
+
+    @Example
+    void soAreKeysThatAllWantTheLastLines() {
+        assertFindsThoseWhoseHashes(12_000, hash -> (~hash & (3L << 52 | 3L << 32)) == 0);
     }
 
     /** Such keys are hashed straight from their packed bits. */
@@ -221,6 +233,18 @@ class RowSetTest {
                 return Math.ceilDiv(rows, perChunk);
             }
         };
+    }
+
+    private static void assertFindsThoseWhoseHashes(int count, LongPredicate fit) {
+        KeyHash hash = new KeyHash(7);
+        List<String> keys = Stream.iterate(0, number -> number + 1)
+                .map(number -> "k" + number)
+                .filter(key -> fit.test(hash.of(key.getBytes(UTF_8))))
+                .limit(count)
+                .toList();
+        // Every tenth row repeats an early key.
+        var chunks = chunks(count, 70_000, row -> List.of(keys.get(row % 10 == 9 ? row / 10 : row), "v" + row));
+        assertFinds(chunks, new Loaded(chunks, hash.seed(), 0));
     }
 
     private static void assertAgrees(List<List<List<String>>> chunks, Loaded loaded) {
