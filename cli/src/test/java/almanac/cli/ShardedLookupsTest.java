@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.LocalCluster;
@@ -12,7 +13,11 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +117,57 @@ class ShardedLookupsTest {
             assertThat(reading.get()).isPositive();
         }
         cluster.up();
+    }
+
+    @Test
+    void aPipelineGetsItsRepliesInOrderThoughSomeRowsAreTooLargeToComeTogether() throws IOException {
+        NodeConfig node = cluster.config().with(Role.SERVE).getLast();
+        long version = table.put("wide", Map.of("v", "wide", "filler", "x".repeat(50_000)))
+                .version();
+        try (Almanac through = connect(node)) {
+            through.table(NAME).get("wide", version);
+        }
+        List<String> asked = IntStream.range(0, 1500)
+                .mapToObj(
+                        index -> index % 100 == 99 ? "PING" : index / 300 == 2 && index % 3 == 0 ? "wide" : "k" + index)
+                .toList();
+
+        for (boolean inAnyOrder : List.of(false, true)) {
+            try (Socket socket = new Socket(node.host(), node.respPort())) {
+                socket.setSoTimeout(60_000);
+                String greeting = "AUTH " + cluster.config().adminToken() + (inAnyOrder ? "\r\nANYORDER\r\n" : "\r\n");
+                socket.getOutputStream()
+                        .write(asked.stream()
+                                .map(key -> key.equals("PING") ? key : "HGET " + NAME + ":" + key + " k")
+                                .collect(Collectors.joining("\r\n", greeting, "\r\n"))
+                                .getBytes(UTF_8));
+                socket.shutdownOutput();
+
+                assertThat(inOrder(new String(socket.getInputStream().readAllBytes(), UTF_8)))
+                        .isEqualTo(asked);
+            }
+        }
+    }
+
+    /** The values of some replies, with each that came later in its command's place. */
+    private static List<String> inOrder(String replies) {
+        List<String> values = new ArrayList<>();
+        List<Integer> later = new ArrayList<>();
+        Iterator<String> lines = replies.lines()
+                .filter(line -> !line.startsWith("$") && !line.equals("+OK"))
+                .iterator();
+        while (lines.hasNext()) {
+            String line = lines.next();
+            if (line.equals("+LATER")) {
+                later.add(values.size());
+            }
+            if (line.startsWith(":")) {
+                values.set(later.get(Integer.parseInt(line.substring(1)) - 1), lines.next());
+            } else {
+                values.add(line.equals("+PONG") ? "PING" : line);
+            }
+        }
+        return values;
     }
 
     private Almanac connect(NodeConfig node) {

@@ -8,6 +8,8 @@ import almanac.server.resp.Reads.Part;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -66,6 +68,29 @@ final class OpenReads {
                 });
         newest.put(table, ended);
         return ended;
+    }
+
+    /**
+     * For a {@linkplain ReadRun run}. Completes with whether the answer stands that {@code first} gives the part. If there is none,
+     * or it is too old, {@code apart} first adds each of the reads to what it is handed, on the loop.
+     */
+    CompletableFuture<Boolean> addRun(
+            TableName table, Part part, CompletableFuture<?> first, Consumer<OpenReads> apart, Executor loop) {
+        CompletableFuture<Found> earlier = newest.getOrDefault(table, completedFuture(Found.NOTHING));
+        CompletableFuture<Boolean> stands = first.thenCompose(_ ->
+                part.answer == null ? completedFuture(false) : earlier.thenApply(before -> !before.mayBeAfter(part)));
+        CompletableFuture<Found> ended = stands.thenCompose(isSo -> isSo
+                ? completedFuture(earlier.resultNow().and(part))
+                : stands.thenComposeAsync(
+                        _ -> {
+                            OpenReads each = new OpenReads();
+                            each.newest.put(table, earlier);
+                            apart.accept(each);
+                            return each.newest.get(table);
+                        },
+                        loop));
+        newest.put(table, ended);
+        return ended.thenCompose(_ -> stands);
     }
 
     private static boolean isAbsent(Part part) {

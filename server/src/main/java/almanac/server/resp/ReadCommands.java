@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Engine;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
@@ -19,7 +20,9 @@ import almanac.server.resp.Reads.Read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +63,14 @@ final class ReadCommands {
 
     /** Runs the only command of these. Writes its reply and returns null, or returns what is still to come of it. */
     Session.@Nullable Later runAlone(Reads reads, long waitEndNanos, long sinceNanos) {
+        return runAlone(reads, reads.commands.getFirst().asker().openReads, waitEndNanos, sinceNanos);
+    }
+
+    private Session.@Nullable Later runAlone(Reads reads, OpenReads open, long waitEndNanos, long sinceNanos) {
         Read read = reads.commands.getFirst();
         reads.probe(engine.lookups());
         // It may have been put off, and may now wait. Rows that are newer than the token's end must not leave.
         engine.tokens().requireStillHolds(read.grant());
-        OpenReads open = read.asker().openReads;
         boolean settled = reads.isSettled(read)
                 && reads.parts.stream().noneMatch(part -> part.table.name != null && open.has(part.table.name));
         int[] next = {0};
@@ -103,6 +109,44 @@ final class ReadCommands {
             return steps;
         });
         return new Session.Later(reply, reads.keyCount(), isLarge, charge);
+    }
+
+    /**
+     * Waits for a run's rows, or throws if there is no room to. If they come to nothing, its reply is empty, and {@code apart} gives each
+     * read one of its own. So a shard that is lost fails only the reads that need it.
+     */
+    Session.Later awaitRun(Reads run, ReadRun steps, Consumer<OpenReads> apart, Executor loop) {
+        Read read = run.commands.getFirst();
+        Part part = run.parts.getFirst();
+        Charge charge = charge(run, read.asker().commandBytes());
+        CompletableFuture<?> first = requireNonNull(part.coming)
+                .thenAccept(answer -> part.answer =
+                        answer.filter(rows -> charge.tryAdd(rows.bytes())).orElse(null));
+        CompletableFuture<BooleanSupplier> reply = read.asker()
+                .openReads
+                .addRun(requireNonNull(part.table.name), part, first, apart, loop)
+                .thenApply(stands -> {
+                    try {
+                        engine.tokens().requireStillHolds(read.grant());
+                    } catch (AlmanacException ended) {
+                        part.problem = ended.problem();
+                    }
+                    return stands ? steps : () -> false;
+                });
+        return new Session.Later(reply, run.keyCount(), false, charge);
+    }
+
+    /** Runs one read of a run by itself, after those that are open. It writes nothing yet. */
+    Session.Later runApart(Reads run, Read read, OpenReads open, long waitEndNanos, long sinceNanos) {
+        try {
+            return requireNonNull(runAlone(run.copyOf(read), open, waitEndNanos, sinceNanos));
+        } catch (RuntimeException refusal) {
+            return new Session.Later(
+                    CompletableFuture.failedFuture(refusal),
+                    0,
+                    false,
+                    engine.budget().open(read.asker().payer()));
+        }
     }
 
     /** Takes the rows that are coming, or else asks for them. */

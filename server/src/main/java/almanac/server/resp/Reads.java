@@ -33,7 +33,12 @@ final class Reads {
             long minVersion,
             List<String> fields,
             int firstKey,
-            int endKey) {}
+            int endKey) {
+        /** The same where so many keys before it are left out. */
+        private Read without(int keys) {
+            return new Read(asker, grant, form, resp3, minVersion, fields, firstKey - keys, endKey - keys);
+        }
+    }
 
     /** The keys of one table, and in the end its answer or its problem. */
     static final class Part {
@@ -234,6 +239,7 @@ final class Reads {
 
     /** After {@link #probe}: asks for each sharded table's keys at once, however many commands they are of. */
     void askShards(Lookups lookups) {
+        long bytes = 0;
         for (Part part : parts) {
             TableName table = part.table.name;
             if (table != null && part.count > 1 && commands.size() > 1 && !part.isSettled()) {
@@ -242,8 +248,57 @@ final class Reads {
                 } catch (RuntimeException failure) {
                     part.problem = Failures.problemOf(failure);
                 }
+                Answer own = part.coming == null
+                        ? null
+                        : part.coming.getNow(Optional.empty()).orElse(null);
+                if (own != null && bytes <= Limits.LIGHT_BYTES) {
+                    bytes += own.bytes();
+                    part.answer = own;
+                    part.coming = null;
+                }
             }
         }
+    }
+
+    /** Where the {@linkplain ReadRun run} ends that starts with that command. It is empty unless all its rows are coming together. */
+    int endOfRun(int first) {
+        Read read = commands.get(first);
+        Part part = partOf(read.firstKey());
+        int end = first;
+        while (part.coming != null && end < commands.size() && isLike(commands.get(end), read, part)) {
+            end++;
+        }
+        return end;
+    }
+
+    private boolean isLike(Read read, Read first, Part part) {
+        for (int key = read.firstKey(), end = endOfParts(read); key < end; key++) {
+            if (partOfKey[key] != part.number) {
+                return false;
+            }
+        }
+        return read.asker().equals(first.asker()) && read.grant().equals(first.grant());
+    }
+
+    /** A run by itself, with its own rows of those that are coming. */
+    Reads run(int first, int end) {
+        int firstKey = commands.get(first).firstKey();
+        int endKey = commands.get(end - 1).endKey();
+        Part all = partOf(firstKey);
+        Reads run = new Reads(endKey - firstKey, keyStart(endKey) - keyStart(firstKey));
+        Part own = run.partFor(all.table, 0);
+        for (int key = firstKey; key < endKey; key++) {
+            run.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
+        }
+        for (int command = first; command < end; command++) {
+            run.commands.add(commands.get(command).without(firstKey));
+        }
+        run.sortKeys();
+        int[] places = Arrays.copyOfRange(placeInPart, firstKey, endKey);
+        own.coming = own.count == all.count
+                ? all.coming
+                : requireNonNull(all.coming).thenApply(answer -> answer.map(rows -> rows.at(places)));
+        return run;
     }
 
     /** Hands one of its commands, by itself, its own rows of those that are coming. For one that is put off they might be too old. */
@@ -265,22 +320,28 @@ final class Reads {
 
     /** One of its commands by itself, not yet probed. What was found for it here no longer counts against a rate. */
     Reads only(Read read, Lookups lookups, boolean runsAtOnce) {
-        int keys = read.endKey() - read.firstKey();
-        Reads alone = new Reads(keys, keyStart(read.endKey()) - keyStart(read.firstKey()));
         for (int key = read.firstKey(); key < read.endKey(); key++) {
             Part part = partOf(key);
-            Part own = alone.partFor(part.table, read.minVersion());
-            alone.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
             if (part.answer != null || (part.coming != null && !runsAtOnce)) {
                 lookups.giveBack(requireNonNull(part.table.name), 1);
             }
         }
-        alone.commands.add(new Read(
-                read.asker(), read.grant(), read.form(), read.resp3(), read.minVersion(), read.fields(), 0, keys));
-        alone.closeParts();
+        Reads alone = copyOf(read);
         if (runsAtOnce) {
             share(read, alone);
         }
+        return alone;
+    }
+
+    /** One of its commands, with nothing that was found for it. */
+    Reads copyOf(Read read) {
+        Reads alone = new Reads(read.endKey() - read.firstKey(), keyStart(read.endKey()) - keyStart(read.firstKey()));
+        for (int key = read.firstKey(); key < read.endKey(); key++) {
+            Part own = alone.partFor(partOf(key).table, read.minVersion());
+            alone.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
+        }
+        alone.commands.add(read.without(read.firstKey()));
+        alone.closeParts();
         return alone;
     }
 
@@ -299,6 +360,7 @@ final class Reads {
     long heldBytes() {
         long bytes = keyBytes.length + 3L * Integer.BYTES * keyEnds.length;
         for (Read read : commands) {
+            bytes += 64;
             for (String field : read.fields()) {
                 bytes += 48 + 2L * field.length();
             }

@@ -27,6 +27,14 @@ final class Replies {
         private @Nullable ByteBuf written;
         private @Nullable BooleanSupplier steps;
         private Session.@Nullable Later later;
+        /** Besides the first, for which it stands in the order. */
+        private int furtherCommands;
+
+        private boolean hasEnded;
+
+        boolean hasEnded() {
+            return hasEnded;
+        }
     }
 
     private final Deque<Slot> queue = new ArrayDeque<>();
@@ -49,6 +57,7 @@ final class Replies {
     private boolean channelHasBytes;
 
     private int awaitedKeys;
+    private int furtherCommands;
     private int holdingUp;
     private long queuedBytes;
 
@@ -71,7 +80,7 @@ final class Replies {
     /** Whether further commands may run. */
     boolean hasRoom() {
         return holdingUp == 0
-                && queue.size() < MAX_QUEUED
+                && queue.size() + furtherCommands < MAX_QUEUED
                 && awaitedKeys < Limits.KEYS_PER_LOOKUP
                 && queuedBytes < MAX_QUEUED_BYTES
                 && (!channelHasBytes || channel.isWritable());
@@ -110,12 +119,25 @@ final class Replies {
         }
     }
 
-    Slot reserve(Session.Later later, boolean inOrder) {
-        Slot slot = new Slot();
+    void reserve(Slot slot, Session.Later later, int commands, boolean inOrder) {
         slot.later = later;
+        slot.furtherCommands = inOrder ? commands - 1 : 0;
         (inOrder ? queue : aside).add(slot);
+        furtherCommands += slot.furtherCommands;
         awaitedKeys += later.keys();
         holdingUp += later.holdsUpOthers() ? 1 : 0;
+    }
+
+    /** For one of the commands of a slot that is still empty. */
+    Slot reserveBefore(Slot next, Session.Later later) {
+        boolean inOrder = !aside.contains(next);
+        Deque<Slot> behind = new ArrayDeque<>();
+        while (inOrder && !next.equals(behind.peekFirst())) {
+            behind.addFirst(queue.removeLast());
+        }
+        Slot slot = new Slot();
+        reserve(slot, later, 1, inOrder);
+        queue.addAll(behind);
         return slot;
     }
 
@@ -139,7 +161,9 @@ final class Replies {
             } else {
                 boolean more = first.steps.getAsBoolean();
                 turnBytes += out.size();
-                write(out.take(channel));
+                if (out.size() > 0 && !stage()) {
+                    write(out.take(channel));
+                }
                 if (!more) {
                     end(queue.remove());
                 }
@@ -188,7 +212,8 @@ final class Replies {
         return true;
     }
 
-    private void unstage() {
+    /** Hands its bytes in the outbox to the channel, which sends them when it is flushed. */
+    void unstage() {
         if (stagedTo > stagedFrom) {
             ByteBuf staged = outbox.copy(channel, stagedFrom, stagedTo);
             stagedFrom = stagedTo;
@@ -203,6 +228,8 @@ final class Replies {
     }
 
     private void end(Slot slot) {
+        slot.hasEnded = true;
+        furtherCommands -= slot.furtherCommands;
         if (slot.later != null) {
             awaitedKeys -= slot.later.keys();
             holdingUp -= slot.later.holdsUpOthers() ? 1 : 0;

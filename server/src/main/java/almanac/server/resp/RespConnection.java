@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final long LINGER_SECONDS = 10;
     private static final long FLUSH_NANOS = 50_000_000;
 
+    /** A {@code LATER} waits this long for a reply to leave with. Most often that is its own, which saves a write. It is a fifth of the Java client's patience. */
+    private static final long LATER_MILLIS = 2;
     /** With this much input ahead of it, a connection reads no more. */
     private static final int AHEAD_BYTES = 64 << 10;
 
@@ -69,6 +72,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final ReadAhead readAhead;
 
     private @Nullable ScheduledFuture<?> stallCheck;
+    private @Nullable ScheduledFuture<?> laterFlush;
     private @Nullable Charge charge;
     /** The part of the charge that is for commands, with those of the next read. */
     private long commandRoom;
@@ -95,6 +99,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean awaitsTurn;
     private boolean suspect;
     private long lastOutOfOrder;
+    /** How much of what this turn has written says {@code LATER}. */
+    private int laterBytes;
 
     RespConnection(Session session, Turn turn, Channel channel) {
         this.replies = new Replies(channel, turn.out, turn.outbox);
@@ -261,6 +267,37 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         runOrPutOff(() -> turn.commands.runAlone(read, waitEndNanos, sinceNanos));
     }
 
+    /** False, with nothing done, if there is no room for these reads to wait as one {@linkplain ReadRun run}. */
+    boolean awaitRun(Reads run) {
+        long firstNumber = session.takesAnyOrder() ? lastOutOfOrder + 1 : 0;
+        long waitEndNanos = waitEndNanos();
+        long sinceNanos = arrivalNanos;
+        Replies.Slot slot = new Replies.Slot();
+        Consumer<OpenReads> apart = open -> {
+            for (int index = 0; index < run.commands.size() && !slot.hasEnded(); index++) {
+                Session.Later later =
+                        turn.commands.runApart(run, run.commands.get(index), open, waitEndNanos, sinceNanos);
+                fillWhenReady(replies.reserveBefore(slot, later), later, firstNumber == 0 ? 0 : firstNumber + index);
+            }
+        };
+        Session.Later later;
+        try {
+            ReadRun steps = new ReadRun(run, turn.replies, out, firstNumber, sinceNanos);
+            later = turn.commands.awaitRun(run, steps, apart, channel.eventLoop());
+        } catch (AlmanacException noRoom) {
+            return false;
+        }
+        turn.lendWriterTo(this);
+        for (int index = 0; firstNumber > 0 && index < run.commands.size(); index++) {
+            lastOutOfOrder++;
+            sayLater();
+        }
+        emit();
+        replies.reserve(slot, later, run.commands.size(), /* inOrder= */ firstNumber == 0);
+        fillWhenReady(slot, later, 0);
+        return true;
+    }
+
     void close() {
         ending = true;
         replies.discard();
@@ -372,12 +409,27 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void await(Session.Later later) {
-        long number = session.takesAnyOrder() && !later.holdsUpOthers() ? ++lastOutOfOrder : 0;
+        long number = session.takesAnyOrder()
+                        && !later.holdsUpOthers()
+                        && !later.reply().isDone()
+                ? ++lastOutOfOrder
+                : 0;
         if (number > 0) {
-            out.status("LATER");
+            sayLater();
         }
         emit();
-        Replies.Slot slot = replies.reserve(later, /* inOrder= */ number == 0);
+        Replies.Slot slot = new Replies.Slot();
+        replies.reserve(slot, later, 1, /* inOrder= */ number == 0);
+        fillWhenReady(slot, later, number);
+    }
+
+    private void sayLater() {
+        int sizeBefore = out.size();
+        out.status("LATER");
+        laterBytes += out.size() - sizeBefore;
+    }
+
+    private void fillWhenReady(Replies.Slot slot, Session.Later later, long number) {
         later.reply()
                 .exceptionally(failure -> () -> {
                     session.refuse(Failures.problemOf(failure));
@@ -423,21 +475,37 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         // A turn that only waited says nothing of the size of its replies.
         bulky = spent || (bulky && bytes == 0);
         replies.turnBytes = 0;
-        flush();
+        flush(holdsBack(bytes));
         if (spent && channel.isActive() && (!drained || !replies.isEmpty() || !putOff.isEmpty())) {
             resumeSoon();
         }
         return spent ? 0 : bytes;
     }
 
+    /** Whether what the turn has written may wait for the next. */
+    private boolean holdsBack(int turnBytes) {
+        boolean holds = turnBytes > 0 && turnBytes == laterBytes && (laterFlush == null || !laterFlush.isDone());
+        laterBytes = 0;
+        if (holds && laterFlush == null) {
+            laterFlush = channel.eventLoop().schedule(this::resumeSoon, LATER_MILLIS, TimeUnit.MILLISECONDS);
+        } else if (!holds && laterFlush != null) {
+            laterFlush.cancel(false);
+            laterFlush = null;
+        }
+        return holds;
+    }
+
     /** The last reply is followed by a half close: a full one, with input unread, could destroy it on its way. */
-    private void flush() {
+    private void flush(boolean holdsBack) {
+        if (holdsBack) {
+            replies.unstage();
+        }
         boolean needsFlush = replies.sendStaged();
         watchForDeepPipeline();
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
         if (!over) {
             // A flush is also what tells the handler of idle connections that this is none.
-            if (needsFlush || arrivalNanos - flushedNanos > FLUSH_NANOS) {
+            if (!holdsBack && (needsFlush || arrivalNanos - flushedNanos > FLUSH_NANOS)) {
                 flushedNanos = arrivalNanos;
                 channel.flush();
                 replies.flushed();

@@ -44,7 +44,7 @@ final class Turn {
 
     private final Lookups lookups;
     private final Meter meter = new Meter();
-    private final ReadReplies replies = new ReadReplies(out, meter);
+    final ReadReplies replies = new ReadReplies(out, meter);
     private final Runnable run = this::run;
     private final Deque<RespConnection> line = new ArrayDeque<>();
     private List<RespConnection> due = new ArrayList<>();
@@ -97,8 +97,15 @@ final class Turn {
             gathered.probe(lookups);
             gathered.askShards(lookups);
             long nowNanos = System.nanoTime();
-            for (Read read : gathered.commands) {
+            for (int command = 0; command < gathered.commands.size(); ) {
+                Read read = gathered.commands.get(command);
                 RespConnection asker = read.asker();
+                int endOfRun = gathered.endOfRun(command);
+                if (endOfRun > command && mayWaitInRun(read) && asker.awaitRun(gathered.run(command, endOfRun))) {
+                    command = endOfRun;
+                    continue;
+                }
+                command++;
                 if (!asker.isKeepingUp() || !mayBeAnswered(read) || !answerWhole(read, nowNanos)) {
                     Reads alone = gathered.only(read, lookups, asker.mayRunNow());
                     alone.parts.forEach(part -> lookedAnew.add(new Asked(asker, part.table.name)));
@@ -110,6 +117,12 @@ final class Turn {
             }
         }
         gathered.clear();
+    }
+
+    private boolean mayWaitInRun(Read read) {
+        return read.asker().mayRunNow()
+                && (lookedAnew.isEmpty()
+                        || !lookedAnew.contains(new Asked(read.asker(), gathered.partOf(read.firstKey()).table.name)));
     }
 
     /** Whether what was found for it is there, and no older than what its connection's earlier reads of those tables find. */

@@ -41,9 +41,60 @@ class OpenReadsTest {
         assertThat(read(12, 14)).isEqualTo(14);
     }
 
+    @Test
+    void aRunIsTakenApartOnlyIfItIsOlderThanAnEarlierRead() {
+        assertThat(read(10, 99)).isEqualTo(10);
+        assertThat(run(9, 11)).isCompletedWithValue(false);
+        assertThat(read(10, 11)).isEqualTo(11);
+        assertThat(run(12, 99)).isCompletedWithValue(true);
+        assertThat(read(11, 12)).isEqualTo(12);
+    }
+
+    @Test
+    void theReadsOfARunThatFoundNothingStartBeforeEarlierOnesHaveEnded() {
+        Part slow = part();
+        CompletableFuture<Void> slowly = new CompletableFuture<>();
+        var _ = open.add(TABLE, slow, slowly, () -> slowly);
+        Part apart = part();
+
+        CompletableFuture<Boolean> run = open.addRun(
+                TABLE,
+                part(),
+                completedFuture(true),
+                each -> {
+                    var _ = each.add(TABLE, apart, settle(apart, 9), () -> settle(apart, 11));
+                },
+                Runnable::run);
+
+        assertThat(apart.answer).extracting(Answer::version).isEqualTo(9L);
+        assertThat(run).isNotDone();
+        var _ = settle(slow, 10);
+        slowly.complete(null);
+        assertThat(apart.answer).extracting(Answer::version).isEqualTo(11L);
+        assertThat(run).isCompletedWithValue(false);
+    }
+
+    /** Whether a run stands that finds the first version. By itself, its read finds the second. */
+    private CompletableFuture<Boolean> run(long together, long alone) {
+        Part part = part();
+        Part apart = part();
+        return open.addRun(
+                TABLE,
+                part,
+                settle(part, together),
+                each -> {
+                    var _ = each.add(TABLE, apart, settle(apart, alone), () -> settle(apart, alone));
+                },
+                Runnable::run);
+    }
+
+    private static Part part() {
+        return new Reads(1, 1).partFor(new AskedTable(new byte[0], TABLE, new Tally()), 0);
+    }
+
     /** The version in the reply to a read that finds the first, and the second if it is run again. */
     private long read(long first, long again) {
-        Part part = new Reads(1, 1).partFor(new AskedTable(new byte[0], TABLE, new Tally()), 0);
+        Part part = part();
         open.add(TABLE, part, settle(part, first), () -> settle(part, again)).join();
         return part.answer == null ? ABSENT : part.answer.version();
     }

@@ -16,8 +16,16 @@ class RepliesTest {
         Replies replies = new Replies(new EmbeddedChannel(), new RespWriter(), new Outbox());
         CompletableFuture<BooleanSupplier> answered = new CompletableFuture<>();
         CompletableFuture<BooleanSupplier> failed = new CompletableFuture<>();
-        replies.reserve(new Session.Later(answered, 1, false, budget.charge("acme", 5000)), /* inOrder= */ true);
-        replies.reserve(new Session.Later(failed, 1, false, budget.charge("acme", 300)), /* inOrder= */ true);
+        replies.reserve(
+                new Replies.Slot(),
+                new Session.Later(answered, 1, false, budget.charge("acme", 5000)),
+                1,
+                /* inOrder= */ true);
+        replies.reserve(
+                new Replies.Slot(),
+                new Session.Later(failed, 1, false, budget.charge("acme", 300)),
+                1,
+                /* inOrder= */ true);
 
         replies.discard();
 
