@@ -1,5 +1,10 @@
 package almanac.engine.copy;
 
+import org.jspecify.annotations.Nullable;
+import almanac.engine.core.TableName;
+import java.util.function.Function;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.catalog.Pointer;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.Shelf;
@@ -19,10 +24,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** All that a small copy holds, as one array for the {@link Shelf}. Only the process that wrote it reads it. */
+/** All that a small copy holds, as one array for the {@link Shelf}. It starts with a label, by which a later
+ * process knows whether it is still current. */
 record Bundles(CopyFiles from) {
     /** With the references and the base, this stays within what the shelf takes. */
     private static final int MOST_FILE_BYTES = Shelf.MAX_BYTES / 2;
+
+    /** Bundles of any other are erased, and their tables come from the store. */
+    private static final int FORMAT_VERSION = 1;
+
+    private record Label(String table, long generation, long version, FileRef snapshot) {
+        static Label of(Versioned<Pointer> pointer) {
+            return new Label(pointer.name(), pointer.generation(), pointer.get().version(), pointer.get().snapshot());
+        }
+
+        static Label decode(Decoder in) {
+            return new Label(in.text(), in.number(), in.number(), FileRef.decode(in));
+        }
+
+        void encode(Encoder out) {
+            snapshot.encode(out.text(table).number(generation).number(version));
+        }
+    }
 
     private record Bundled(FileRef file, byte[] bytes) {}
 
@@ -38,11 +61,24 @@ record Bundles(CopyFiles from) {
                 + loaded.base().storedBytes();
     }
 
+    /** The present pointer of a bundle's table, or null unless the bundle is of that one. */
+    static @Nullable Versioned<Pointer> pointerOf(byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
+        Decoder in = new Decoder(bundle);
+        if (in.number() != FORMAT_VERSION) {
+            return null;
+        }
+        Label label = Label.decode(in);
+        Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
+        return pointer != null && label.equals(Label.of(pointer)) ? pointer : null;
+    }
+
     /** For a thread that may wait for the disk. */
-    static byte[] of(CopyState.Loaded loaded) {
+    static byte[] of(Versioned<Pointer> pointer, CopyState.Loaded loaded) {
         Map<KeyedFile, FileRef> names = new HashMap<>();
         loaded.files().forEach((name, file) -> names.put(file, name));
-        Encoder out = new Encoder().number(loaded.view().hash().seed());
+        Encoder out = new Encoder().number(FORMAT_VERSION);
+Label.of(pointer).encode(out);
+out.number(loaded.view().hash().seed());
         loaded.base().encode(out);
         return out.list(loaded.view().layers(), (layer, _) -> {
                     out.number(layer.kind().ordinal()).list(List.of(layer.files()), (file, _) -> {
@@ -56,7 +92,8 @@ record Bundles(CopyFiles from) {
     /** Tasks only. It acquires the files as a load does. */
     CopyState.Loaded open(byte[] bundle, long generation, long version) {
         Decoder in = new Decoder(bundle);
-        KeyHash hash = new KeyHash(in.number());
+        Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table"));
+KeyHash hash = new KeyHash(in.number());
         HeldBase base = HeldBase.decode(from.scheduler(), from.keyed(), in);
         List<BundledLayer> layers = in.list(_ -> new BundledLayer(
                 Layer.Kind.values()[in.count()], in.list(_ -> new Bundled(FileRef.decode(in), in.bytes()))));

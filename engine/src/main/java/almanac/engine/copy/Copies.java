@@ -110,7 +110,6 @@ public final class Copies {
         calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start();
         hot.start();
-        dormancy.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
     }

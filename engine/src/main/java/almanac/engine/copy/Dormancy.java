@@ -1,5 +1,8 @@
 package almanac.engine.copy;
 
+import java.util.function.Function;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.catalog.Pointer;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.TableName;
@@ -46,6 +49,8 @@ final class Dormancy {
 
     private record Idle(Copy copy, CopyState.Loaded loaded, int rounds) {}
 
+    private record Leaving(Idle idle, Versioned<Pointer> pointer) {}
+
     private record Choice(List<Idle> idle, int sleepless) {}
 
     private final Scheduler scheduler;
@@ -72,7 +77,7 @@ final class Dormancy {
         this.wakes = new Permits(scheduler, WAKES_AT_ONCE);
     }
 
-    void start() {
+    private void keepPuttingAway() {
         Tasks.repeat(scheduler, "put idle copies away", CROWDED_MILLIS, () -> {
             changed.awaitUntil(scheduler, () -> excess() > 0, ROUND_MILLIS);
             if (copies.all().size() > Math.min(FEW_COPIES, mostAwake)) {
@@ -80,6 +85,32 @@ final class Dormancy {
                 putAway(scheduler.computed(() -> choose(leastRounds)));
             }
         });
+    }
+
+    /**
+     * Takes over the copies that were dormant when the node stopped, and erases those that are no longer current. Only then does
+     * it put others away.
+     *
+     * @param wanted gives the pointer at which this node should have a table, if it should
+     */
+    void start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
+        Tasks.attempt("read the idle copies", () -> {
+            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null)) {}
+        });
+        keepPuttingAway();
+    }
+
+    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
+        List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit());
+        for (Shelf.Kept kept : some) {
+            Versioned<Pointer> pointer = Bundles.pointerOf(kept.thing(), wanted);
+            if (pointer == null) {
+                disk.shelf().erase(kept.slot());
+            } else {
+                add(pointer, kept.slot());
+            }
+        }
+        return !some.isEmpty();
     }
 
     int count() {
@@ -100,6 +131,12 @@ final class Dormancy {
     /** Past so many, the least recently used sleep within seconds. */
     void keepAwake(int most) {
         mostAwake = Math.max(0, most);
+        changed.raise();
+    }
+
+    /** For when copies that were loading may have become able to sleep. */
+    void lookAgain() {
+        sleepless = 0;
         changed.raise();
     }
 
@@ -184,22 +221,18 @@ final class Dormancy {
     }
 
     private void putAway(List<Idle> chosen) {
-        List<Idle> batch =
-                new ArrayList<>(chosen.stream().filter(this::maySleep).toList());
+        List<Leaving> batch = new ArrayList<>(chosen.stream().filter(this::maySleep).map(idle -> new Leaving(idle, requireNonNull(idle.copy().wanted))).toList());
         if (batch.isEmpty()) {
             return;
         }
         List<byte[]> bundles = scheduler.await(disk.waits().readElsewhere(() -> bundle(batch)));
         long[] slots = scheduler.await(disk.shelf().put(bundles));
         for (int index = 0; index < slots.length; index++) {
-            Idle idle = batch.get(index);
+            Idle idle = batch.get(index).idle();
             Copy copy = idle.copy();
             if (maySleep(idle)) {
-                sleepers.put(
-                        requireNonNull(copy.wanted).name(),
-                        new Sleeper(
-                                idle.loaded().generation(), idle.loaded().view().version(), slots[index]));
-                if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
+                add(batch.get(index).pointer(), slots[index]);
+if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
                     readBeforeSleep.add(copy.name);
                 }
                 copies.forget(copy);
@@ -212,12 +245,16 @@ final class Dormancy {
         changed.raise();
     }
 
+    private void add(Versioned<Pointer> pointer, long slot) {
+        sleepers.put(pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), slot));
+    }
+
     /** Those that can't be bundled leave the list. A lookup will find their damage. */
-    private static List<byte[]> bundle(List<Idle> batch) {
+    private static List<byte[]> bundle(List<Leaving> batch) {
         List<byte[]> bundles = new ArrayList<>();
-        batch.removeIf(idle -> {
+        batch.removeIf(leaving -> {
             try {
-                byte[] bundle = Bundles.of(idle.loaded());
+                byte[] bundle = Bundles.of(leaving.pointer(), leaving.idle().loaded());
                 return bundle.length > Shelf.MAX_BYTES || !bundles.add(bundle);
             } catch (CorruptFileException | InternalError damage) {
                 return true;

@@ -15,8 +15,7 @@ import java.util.function.Function;
  * cost them more than their files do. Their reads are sent together, so that they share requests to the store.
  */
 final class FirstLoads {
-    private static final int COPIES_PER_BATCH = 500;
-    private static final int BATCHES_AT_ONCE = 6;
+        private static final int BATCHES_AT_ONCE = 6;
 
     private FirstLoads() {}
 
@@ -44,6 +43,7 @@ final class FirstLoads {
     static void run(
             Scheduler scheduler,
             Iterator<Copy> copies,
+int mostAtOnce,
             Runnable awaitRoom,
             Function<Copy, PropagationWorkflow> start,
             Consumer<Copy> afterwards) {
@@ -52,7 +52,7 @@ final class FirstLoads {
             while (copies.hasNext()) {
                 List<Copy> batch = new ArrayList<>();
                 List<CompletableFuture<Optional<PropagationWorkflow>>> reads = new ArrayList<>();
-                while (batch.size() < COPIES_PER_BATCH && copies.hasNext()) {
+                while (batch.size() < mostAtOnce / BATCHES_AT_ONCE && copies.hasNext()) {
                     batch.add(copies.next());
                     Tasks.attempt("propagate", () -> reads.add(readAhead(start.apply(batch.getLast()))));
                     pace.giveWayIfDue();

@@ -112,13 +112,15 @@ final class Follower {
 
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
+        dormancy.start(name -> holders.all(name).contains(self) ? existing(name) : null);
         Iterator<Copy> all = holders.tablesOf(self)
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))
                 .filter(Objects::nonNull)
                 .iterator();
-        FirstLoads.run(scheduler, all, dormancy::awaitRoom, loads::begin, this::carryOn);
+        FirstLoads.run(scheduler, all, loads.mostReadAhead, dormancy::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
+        dormancy.lookAgain();
     }
 
     private void changed(String key) {

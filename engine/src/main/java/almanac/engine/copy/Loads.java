@@ -18,6 +18,11 @@ final class Loads {
     /** About what the load of a small table with the longest header takes of the heap. */
     private static final int LOAD_BYTES = 2 << 20;
 
+    /** The same for one that is read ahead. */
+    private static final int READ_AHEAD_BYTES = 4 << 10;
+
+    private static final int MOST_READ_AHEAD = 3000;
+
     private static final String TROUBLE = "load a copy";
 
     private final Scheduler scheduler;
@@ -28,6 +33,9 @@ final class Loads {
     private final Damage damage;
     private final Permits firstLoads;
 
+    /** How many copies may {@link PropagationWorkflow#readAhead} at once. */
+    final int mostReadAhead;
+
     Loads(CopyFiles files, Freshness freshness, AwaitedVersions awaited, HotFiles hot, Damage damage, long cacheBytes) {
         this.scheduler = files.scheduler();
         this.files = files;
@@ -35,6 +43,7 @@ final class Loads {
         this.awaited = awaited;
         this.hot = hot;
         this.damage = damage;
+this.mostReadAhead = Math.clamp(cacheBytes / READ_AHEAD_BYTES, MIN_AT_ONCE, MOST_READ_AHEAD);
         this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
     }
 

@@ -3,10 +3,16 @@ package almanac.engine.port;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps any number of small things on a node's disk, at no cost to its heap but a number each. They don't outlast the process. Any thread. */
+/** Keeps any number of small things on a node's disk, at no cost to its heap but a number each. They outlast the process, but nothing is
+ * synced: a power cut may lose one, or bring back one that was erased. Any thread. */
 public interface Shelf {
     /** The most that one thing may have. */
     int MAX_BYTES = 2 << 20;
+
+    record Kept(long slot, byte[] thing) {}
+
+    /** The next few of the sound things that an earlier process left, and none once all are given. The first put gives up the rest. */
+    CompletableFuture<List<Kept>> inherit();
 
     /** Gives the slots, in order. If it fails, nothing is kept. */
     CompletableFuture<long[]> put(List<byte[]> things);

@@ -136,6 +136,51 @@ class DormantCopiesTest {
         });
     }
 
+    @Test
+    void restartKeepsADormantCopyWithoutTheStore() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            node.crash();
+            scene.network.holdRequests(starting("get").and(message -> message.from().equals(node.id)));
+            node.start();
+            scene.cluster.within(5000, "it is ready", node.engine::isReady);
+
+            assertThat(node.engine.copies().dormantCount()).isOne();
+            Answer answer = lookUp(scene, node, TABLE, 0);
+            assertThat(answer.copy()).isEqualTo(node.id);
+            assertThat(answer.stale()).isFalse();
+            assertThat(answer.rows().cells(1)).containsExactly("secret");
+        });
+    }
+
+    @Test
+    void restartErasesADormantCopyWhoseTableChangedMeanwhile() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            node.crash();
+            scene.drop();
+            scene.replace("", file(3, "new"));
+            node.start();
+            awaitDormant(scene, node, 1);
+
+            assertThat(shelved(node)).doesNotContain("secret");
+            assertThat(lookUp(scene, node, TABLE, 0).rows().cells(1)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void copyThatAPowerCutLeftTwiceIsKeptOnce() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            node.crash();
+            node.disk.shelved.put(1000L, node.disk.shelved.firstEntry().getValue());
+            node.start();
+            awaitDormant(scene, node, 1);
+
+            assertThat(node.disk.shelved).hasSize(1);
+        });
+    }
+
     private static Machine withDormantCopy(Scene scene) {
         Machine node = scene.cluster.machine("serve-1");
         node.mostAwake = 0;

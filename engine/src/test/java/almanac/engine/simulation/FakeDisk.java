@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import java.util.ArrayList;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
@@ -45,6 +46,7 @@ final class FakeDisk implements MappedFiles {
 
     boolean evicted;
     final NavigableMap<Long, byte[]> shelved = new TreeMap<>();
+    private boolean hasInherited;
     boolean losesShelved;
     private long lastSlot;
     int readsElsewhere;
@@ -192,6 +194,19 @@ final class FakeDisk implements MappedFiles {
     @Override
     public Shelf shelf() {
         return new Shelf() {
+            @Override
+            public CompletableFuture<List<Kept>> inherit() {
+                return life.compute(() -> {
+                    List<Kept> kept = new ArrayList<>();
+                    if (!hasInherited) {
+                        shelved.forEach((slot, thing) -> kept.add(new Kept(slot, thing)));
+                        lastSlot = shelved.isEmpty() ? 0 : shelved.lastKey();
+                    }
+                    hasInherited = true;
+                    return kept;
+                });
+            }
+
             @Override
             public CompletableFuture<long[]> put(List<byte[]> things) {
                 return life.compute(() -> things.stream()

@@ -66,7 +66,11 @@ final class Machine {
                 cluster.pointers.portOf(started, role == Role.SERVE ? id : null),
                 peers);
         life = started;
+        FakeDisk before = disk;
         disk = new FakeDisk(life, store, files);
+        if (before != null) {
+            disk.shelved.putAll(before.shelved);
+        }
         disk.memory.bytes = fileMemoryBytes;
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
         engine = new Engine(node, "admin", budgetBytes, parser, disk);

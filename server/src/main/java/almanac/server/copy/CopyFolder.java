@@ -82,7 +82,7 @@ public final class CopyFolder implements MappedFiles {
     private final CopyDisk disk;
     private final PackedFiles packed;
     private final SpillFile spillFile;
-    private final Shelf shelf;
+    private final ShelfFile shelf;
 
     private final CompressingStore store;
     private final Neighbours neighbours;
@@ -279,7 +279,7 @@ public final class CopyFolder implements MappedFiles {
         upkeep.execute(() -> {
             inherited.clear();
             try (Stream<Path> files = Files.list(folder)) {
-                files.filter(path -> !Trash.holds(path) && !packed.holds(path)).forEach(mappings::discardIfUnused);
+                files.filter(path -> !Trash.holds(path) && !packed.holds(path) && !shelf.holds(path)).forEach(mappings::discardIfUnused);
             } catch (IOException e) {
                 LOG.warn("Old copies in {} can't be listed", folder, e);
             }

@@ -1,9 +1,7 @@
 package almanac.server.copy;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.MappedFiles;
@@ -17,31 +15,31 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Slots of a few sizes in one nameless file. A slot's number holds its position and the length of its thing, which is followed by
- * a CRC-32C of that number and itself.
- */
+/** {@link ShelfSlot}s in one file, with zeros between them. */
 final class ShelfFile implements Shelf {
     private static final Logger LOG = LoggerFactory.getLogger(ShelfFile.class);
-    private static final int LENGTH_BITS = 22;
+
     private static final int THREADS = 8;
 
     /** Java keeps a buffer of each thread's largest transfer. */
-    private static final int STEP_BYTES = 256 << 10;
+    private static final int STEP_BYTES = 128 << 10;
+
+    private static final byte[] ZEROS = new byte[STEP_BYTES];
+
+    private record Gap(long bytes, long position) {}
 
     private final Path path;
     private final CopyDisk disk;
@@ -51,37 +49,52 @@ final class ShelfFile implements Shelf {
     private final Executor eraser = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("copy-shelf-erase").factory());
 
-    private final Map<Long, Deque<Long>> freeBySize = new HashMap<>();
+    private final NavigableSet<Gap> gaps =
+            new TreeSet<>(Comparator.comparingLong(Gap::bytes).thenComparingLong(Gap::position));
     private @Nullable FileChannel file;
+
+    /** Of the slots and gaps. So many bytes of an earlier process's lie beyond it. */
     private long end;
+
+    private long unreadBytes;
+    private volatile boolean isUsed;
 
     ShelfFile(Path folder, CopyDisk disk) {
         this.path = folder.resolve("shelf");
         this.disk = disk;
+        this.unreadBytes = path.toFile().length();
+    }
+
+    /** Never on a node that has no use for a shelf, where the file is a leftover. */
+    boolean holds(Path other) {
+        return isUsed && path.equals(other);
+    }
+
+    @Override
+    public CompletableFuture<List<Kept>> inherit() {
+        isUsed = true;
+        return Threads.submit(threads, this::readOn);
     }
 
     @Override
     public CompletableFuture<long[]> put(List<byte[]> things) {
+        isUsed = true;
         return Threads.submit(threads, () -> {
-            long[] slots =
-                    things.stream().mapToLong(thing -> reserve(thing.length)).toArray();
+            List<ShelfSlot> slots = new ArrayList<>();
             try {
-                if (!disk.hasRoomFor(Arrays.stream(slots).map(ShelfFile::sizeOf).sum(), Address.Kind.BASE)) {
-                    Arrays.stream(slots).forEach(this::free);
+                giveUpUnread();
+                long bytes = things.stream().mapToLong(thing -> ShelfSlot.bytesFor(thing.length)).sum();
+                if (!disk.hasRoomFor(bytes, Address.Kind.BASE)) {
                     throw MappedFiles.full("The disk is too full for idle tables, which stay on the heap.");
                 }
-                for (int index = 0; index < slots.length; index++) {
-                    byte[] thing = things.get(index);
-                    write(
-                            slots[index],
-                            ByteBuffer.allocate((int) sizeOf(slots[index]))
-                                    .put(thing)
-                                    .putInt(check(slots[index], thing))
-                                    .array());
+                for (byte[] thing : things) {
+                    slots.add(reserve(thing.length));
+                    byte[] stored = slots.getLast().filledWith(thing);
+                    write(slots.getLast().position(), stored, stored.length);
                 }
-                return slots;
+                return slots.stream().mapToLong(ShelfSlot::number).toArray();
             } catch (IOException e) {
-                Arrays.stream(slots).forEach(this::wipe);
+                slots.forEach(this::wipe);
                 throw new UncheckedIOException(e);
             }
         });
@@ -89,88 +102,136 @@ final class ShelfFile implements Shelf {
 
     @Override
     public CompletableFuture<byte[]> take(long slot) {
-        return Threads.submit(threads, () -> read(slot)).whenComplete((_, _) -> erase(slot));
+        return Threads.submit(threads, () -> read(ShelfSlot.of(slot))).whenComplete((_, _) -> erase(slot));
     }
 
     @Override
     public void erase(long slot) {
-        eraser.execute(() -> wipe(slot));
+        eraser.execute(() -> wipe(ShelfSlot.of(slot)));
     }
 
-    private byte[] read(long slot) {
-        ByteBuffer stored = ByteBuffer.allocate(lengthOf(slot) + Integer.BYTES);
+    private byte[] read(ShelfSlot slot) {
+        ByteBuffer stored = ByteBuffer.allocate(slot.bytes());
         try {
             while (stored.hasRemaining()) {
-                stored.put(Disk.read(
-                        file(), positionOf(slot) + stored.position(), Math.min(STEP_BYTES, stored.remaining())));
+                stored.put(Disk.read(file(), slot.position() + stored.position(), Math.min(STEP_BYTES, stored.remaining())));
             }
         } catch (IOException e) {
             throw new CorruptFileException("an idle table can't be read from the disk: " + e.getMessage());
         }
-        byte[] thing = Arrays.copyOf(stored.array(), lengthOf(slot));
-        if (stored.getInt(thing.length) != check(slot, thing)) {
+        byte[] thing = slot.thingIn(stored, 0);
+        if (thing == null) {
             throw new CorruptFileException("an idle table on the disk fails its checksum");
         }
         return thing;
     }
 
-    /** Purged rows must leave the disk. */
-    private void wipe(long slot) {
+    private synchronized List<Kept> readOn() {
+        List<Kept> kept = new ArrayList<>();
         try {
-            write(slot, new byte[(int) sizeOf(slot)]);
+            while (kept.isEmpty() && unreadBytes >= ShelfSlot.UNIT_BYTES) {
+                readStep(kept);
+            }
         } catch (IOException e) {
-            LOG.warn("A small table beside {} can't be erased until its room is used again: {}", path, e.toString());
+            LOG.warn("The rest of the idle tables in {} will come from the store: {}", path, e.toString());
         }
-        free(slot);
-    }
-
-    private void write(long slot, byte[] bytes) throws IOException {
-        for (int from = 0; from < bytes.length; from += STEP_BYTES) {
-            Disk.write(
-                    file(),
-                    positionOf(slot) + from,
-                    ByteBuffer.wrap(bytes, from, Math.min(STEP_BYTES, bytes.length - from)));
+        try {
+            if (kept.isEmpty()) {
+                giveUpUnread();
+            }
+            return kept;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private synchronized long reserve(int length) {
-        long size = sizeOf(length);
-        Long position =
-                freeBySize.computeIfAbsent(size, _ -> new ArrayDeque<>()).pollLast();
-        if (position == null) {
-            position = end;
-            end += size;
+    /** What is no sound slot is zeroed, since it may hold rows that have been purged. */
+    private void readStep(List<Kept> kept) throws IOException {
+        long start = end;
+        ByteBuffer step = Disk.read(file(), start, (int) Math.min(STEP_BYTES, unreadBytes & -ShelfSlot.UNIT_BYTES));
+        int at = 0;
+        while (at < step.limit()) {
+            ShelfSlot slot = ShelfSlot.at(start + at, step.getLong(at));
+            byte[] thing = slot == null ? null : at + slot.bytes() <= step.limit() ? slot.thingIn(step, at) : readIfSound(slot);
+            if (slot == null || thing == null) {
+                at += ShelfSlot.UNIT_BYTES;
+            } else {
+                passGap(step.array(), (int) (end - start), at);
+                kept.add(new Kept(slot.number(), thing));
+                pass(slot.bytes());
+                at += slot.bytes();
+            }
         }
-        return position << LENGTH_BITS | length;
+        passGap(step.array(), (int) (end - start), at);
     }
 
-    private synchronized void free(long slot) {
-        freeBySize.computeIfAbsent(sizeOf(slot), _ -> new ArrayDeque<>()).add(positionOf(slot));
+    private byte @Nullable [] readIfSound(ShelfSlot slot) {
+        try {
+            return read(slot);
+        } catch (CorruptFileException _) {
+            return null;
+        }
+    }
+
+    private void passGap(byte[] step, int from, int to) throws IOException {
+        if (from < to) {
+            if (!Arrays.equals(step, from, to, ZEROS, 0, to - from)) {
+                write(end, ZEROS, to - from);
+            }
+            gaps.add(new Gap(to - from, end));
+            pass(to - from);
+        }
+    }
+
+    private void pass(int bytes) {
+        end += bytes;
+        unreadBytes -= bytes;
+    }
+
+    private synchronized void giveUpUnread() throws IOException {
+        if (unreadBytes > 0) {
+            file().truncate(end);
+            unreadBytes = 0;
+        }
+    }
+
+    /** Purged rows must leave the disk. */
+    private void wipe(ShelfSlot slot) {
+        try {
+            write(slot.position(), new byte[slot.bytes()], slot.bytes());
+        } catch (IOException e) {
+            LOG.warn("A small table in {} can't be erased until its room is used again: {}", path, e.toString());
+        }
+        synchronized (this) {
+            gaps.add(new Gap(slot.bytes(), slot.position()));
+        }
+    }
+
+    private void write(long position, byte[] bytes, int length) throws IOException {
+        for (int from = 0; from < length; from += STEP_BYTES) {
+            Disk.write(file(), position + from, ByteBuffer.wrap(bytes, from, Math.min(STEP_BYTES, length - from)));
+        }
+    }
+
+    /** In the smallest gap that fits. */
+    private synchronized ShelfSlot reserve(int length) {
+        int bytes = ShelfSlot.bytesFor(length);
+        Gap gap = gaps.ceiling(new Gap(bytes, 0));
+        if (gap == null) {
+            end += bytes;
+            return new ShelfSlot(end - bytes, length);
+        }
+        gaps.remove(gap);
+        if (gap.bytes() > bytes) {
+            gaps.add(new Gap(gap.bytes() - bytes, gap.position() + bytes));
+        }
+        return new ShelfSlot(gap.position(), length);
     }
 
     private synchronized FileChannel file() throws IOException {
         if (file == null) {
-            file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+            file = FileChannel.open(path, CREATE, READ, WRITE);
         }
         return file;
-    }
-
-    private static long positionOf(long slot) {
-        return slot >>> LENGTH_BITS;
-    }
-
-    private static int lengthOf(long slot) {
-        return (int) slot & (1 << LENGTH_BITS) - 1;
-    }
-
-    private static long sizeOf(long slot) {
-        return SpillFile.slotBytes(lengthOf(slot) + Integer.BYTES);
-    }
-
-    private static int check(long slot, byte[] thing) {
-        CRC32C crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, slot));
-        crc.update(thing);
-        return (int) crc.getValue();
     }
 }

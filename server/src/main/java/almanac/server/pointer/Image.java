@@ -69,7 +69,7 @@ record Image(Position position, Changes map, Voters voters) {
         }
         Position position = Position.read(in);
         Voters voters = format < FIRST_FORMAT_WITH_VOTERS ? Voters.UNKNOWN : Voters.read(in);
-        return new Image(position, Wire.readChanges(in), voters);
+        return new Image(position, Wire.viewChanges(bytes, in.position()), voters);
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -1,5 +1,7 @@
 package almanac.server.pointer;
 
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -139,22 +141,31 @@ final class MemberCalls implements AutoCloseable {
     }
 
     private Future<byte[]> read(NodeConfig member, HttpClientResponse response, long checkMillis) {
-        Buffer body = Buffer.buffer();
-        int[] lengthAtLastCheck = {-1};
+        List<byte[]> pieces = new ArrayList<>();
+        int[] piecesAtLastCheck = {-1};
         // Vert.x's idle timeout ends with the response's head.
         long watch = vertx.setPeriodic(checkMillis, _ -> {
-            if (body.length() == lengthAtLastCheck[0]) {
+            if (pieces.size() == piecesAtLastCheck[0]) {
                 response.request().reset();
             }
-            lengthAtLastCheck[0] = body.length();
+            piecesAtLastCheck[0] = pieces.size();
         });
-        return response.handler(body::appendBuffer)
+        return response.handler(piece -> pieces.add(piece.getBytes()))
                 .end()
                 .onComplete(_ -> vertx.cancelTimer(watch))
-                .compose(_ -> response.statusCode() == 200
-                        ? Future.succeededFuture(body.getBytes())
+                .map(_ -> drain(pieces))
+                .compose(body -> response.statusCode() == 200
+                        ? Future.succeededFuture(body)
                         : Future.failedFuture(
-                                new IOException(member.id() + " answered " + response.statusCode() + ": " + body)));
+                                new IOException(member.id() + " answered " + response.statusCode() + ": " + new String(body, UTF_8))));
+    }
+
+    /** The connection keeps its last response's handler, which must not keep a whole map. */
+    private static byte[] drain(List<byte[]> pieces) {
+        ByteBuffer all = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
+        pieces.forEach(all::put);
+        pieces.clear();
+        return all.array();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import java.util.AbstractList;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
@@ -112,7 +113,38 @@ final class Wire {
 
     static Changes readChanges(Decoder in) {
         in.expectFormat(FORMAT_VERSION, "the pointer feed");
-        return new Changes(in.number(), in.flag(), in.list(_ -> new Change(in.text(), in.number(), readValue(in))));
+        return new Changes(in.number(), in.flag(), in.list(Wire::readChange));
+    }
+
+    /** Each change is decoded whenever it is read. A whole map's objects would take more of a heap than the mirror does. */
+    static Changes viewChanges(byte[] bytes, int start) {
+        Decoder in = new Decoder(bytes, start).expectFormat(FORMAT_VERSION, "the pointer feed");
+        long revision = in.number();
+        boolean complete = in.flag();
+        int[] starts = new int[in.count()];
+        for (int index = 0; index < starts.length; index++) {
+            starts[index] = in.position();
+            in.span();
+            in.number();
+            if (in.flag()) {
+                in.span();
+            }
+        }
+        return new Changes(revision, complete, new AbstractList<>() {
+            @Override
+            public Change get(int index) {
+                return readChange(new Decoder(bytes, starts[index]));
+            }
+
+            @Override
+            public int size() {
+                return starts.length;
+            }
+        });
+    }
+
+    private static Change readChange(Decoder in) {
+        return new Change(in.text(), in.number(), readValue(in));
     }
 
     private static void putValue(Encoder out, byte @Nullable [] value) {

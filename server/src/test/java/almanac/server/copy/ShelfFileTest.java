@@ -1,5 +1,7 @@
 package almanac.server.copy;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,9 +52,42 @@ class ShelfFileTest {
         Shelf shelf = shelf(0);
         long slot = shelf.put(List.of(new byte[] {1, 2, 3})).join()[0];
         byte[] all = content();
-        all[1]++;
+        all[Long.BYTES + 1]++;
         Files.write(file(), all);
         assertThatThrownBy(shelf.take(slot)::join).hasCauseInstanceOf(CorruptFileException.class);
+    }
+
+    @Test
+    void nextProcessInheritsTheSoundThingsAndErasesTheTorn() throws IOException {
+        Random random = new Random(2);
+        List<byte[]> things = IntStream.range(0, 600).mapToObj(index -> new byte[1 + random.nextInt(index % 50 == 0 ? 400_000 : 2000)]).toList();
+        things.forEach(thing -> Arrays.fill(thing, (byte) (1 + random.nextInt(100))));
+        long[] slots = shelf(0).put(things).join();
+        byte[] damaged = content();
+        byte[] expected = content();
+        List<Integer> sound = new ArrayList<>();
+        for (int index = 0; index < slots.length; index++) {
+            ShelfSlot slot = ShelfSlot.of(slots[index]);
+            int start = (int) slot.position();
+            if (index % 3 == 0 || index == slots.length - 1) {
+                damaged[start + (index % 2 == 0 ? Long.BYTES : random.nextInt(Long.BYTES))]++;
+                Arrays.fill(expected, start, start + slot.bytes(), (byte) 0);
+            } else {
+                sound.add(index);
+            }
+        }
+        Files.write(file(), Arrays.copyOf(damaged, damaged.length - 5));
+
+        Shelf next = shelf(0);
+        List<Shelf.Kept> kept = inheritAll(next);
+
+        assertThat(kept).map(Shelf.Kept::slot).isEqualTo(sound.stream().map(index -> slots[index]).toList());
+        assertThat(kept).map(Shelf.Kept::thing).containsExactlyElementsOf(sound.stream().map(things::get).toList());
+        assertThat(content()).isEqualTo(Arrays.copyOf(expected, expected.length - ShelfSlot.UNIT_BYTES));
+
+        next.put(Collections.nCopies(300, new byte[100])).join();
+        assertThat(Files.size(file())).as("the gaps are used").isLessThan(expected.length);
+        sound.forEach(index -> assertThat(next.take(slots[index]).join()).isEqualTo(things.get(index)));
     }
 
     @Test
@@ -73,20 +108,11 @@ class ShelfFileTest {
         }
     }
 
-    /** It has no name but this process's descriptor. */
-    private Path file() throws IOException {
-        try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
-            return open.filter(this::isShelf).findFirst().orElseThrow();
-        }
+    private Path file() {
+        return folder.resolve("shelf");
     }
 
-    private boolean isShelf(Path descriptor) {
-        try {
-            return Files.readSymbolicLink(descriptor)
-                    .toString()
-                    .startsWith(folder.resolve("shelf").toString());
-        } catch (IOException closed) {
-            return false;
-        }
+    private static List<Shelf.Kept> inheritAll(Shelf shelf) {
+        return Stream.generate(() -> shelf.inherit().join()).takeWhile(some -> !some.isEmpty()).flatMap(List::stream).toList();
     }
 }
