@@ -126,7 +126,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                         "-XX:+UseZGC",
                         "-Xms128m",
                         "-XX:ZCollectionIntervalMinor=0.5",
-                        "-XX:ZCollectionIntervalMajor=60")
+                        "-XX:ZCollectionIntervalMajor=300")
                 : List.of("-XX:+UseZGC", "-Xms128m", "-XX:-ZProactive", "-XX:ZCollectionIntervalMajor=60");
     }
 

@@ -122,7 +122,10 @@ final class Records {
                 ? tableNames.tailSet(before, false).stream()
                 : tables.keySet().stream()
                         .filter(name -> name.compareTo(before) > 0)
-                        .sorted();
+                        .sorted()
+                        // An iterator would otherwise take all names through the caller's steps at once.
+                        .toList()
+                        .stream();
         return above.takeWhile(name -> name.startsWith(start));
     }
 

@@ -1,6 +1,9 @@
 package almanac.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.port.PointerStore.Change;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +49,7 @@ public final class Shares {
 
     private final Function<String, @Nullable Change> map;
     private final Map<String, List<String>> holdersByPointerKey = new HashMap<>();
-    private final Map<String, String> nodeIds = new HashMap<>();
+    private final KnownHolders known = new KnownHolders();
 
     /** {@code map} gives a key's present record. */
     public Shares(Function<String, @Nullable Change> map) {
@@ -94,9 +97,10 @@ public final class Shares {
             }
         }
         Map<String, List<Change>> own = new HashMap<>();
+        KnownHolders known = new KnownHolders();
         for (Change placement : placements) {
             Change pointer = pointers.get(pointerKeyOf(placement));
-            for (String holder : holdersIn(placement)) {
+            for (String holder : known.in(placement)) {
                 List<Change> share = own.computeIfAbsent(holder, _ -> new ArrayList<>());
                 share.add(placement);
                 if (pointer != null) {
@@ -114,11 +118,7 @@ public final class Shares {
         if (placement.value() == null) {
             holdersByPointerKey.remove(pointerKey);
         } else {
-            holdersByPointerKey.put(
-                    pointerKey,
-                    List.copyOf(holdersIn(placement).stream()
-                            .map(id -> nodeIds.computeIfAbsent(id, _ -> id))
-                            .toList()));
+            holdersByPointerKey.put(pointerKey, known.in(placement));
         }
         return pointerKey;
     }
@@ -132,9 +132,24 @@ public final class Shares {
                 placement.key().substring(Placement.FAMILY.prefix().length()));
     }
 
-    private static List<String> holdersIn(Change placement) {
-        Placement placed = decode(Placement.FAMILY, placement);
-        return placed == null ? List.of() : placed.holders();
+    /** Most placements are alike, and decoding each took most of the time to load a map. */
+    private static final class KnownHolders {
+        private static final int MOST = 10_000;
+
+        private final Map<ByteBuffer, List<String>> byBytes = new HashMap<>();
+
+        List<String> in(Change placement) {
+            if (byBytes.size() == MOST) {
+                byBytes.clear();
+            }
+            return byBytes.computeIfAbsent(ByteBuffer.wrap(requireNonNull(placement.value())), _ -> {
+                Placement placed = decode(Placement.FAMILY, placement);
+                return placed == null
+                        ? List.of()
+                        : List.copyOf(
+                                placed.holders().stream().map(String::intern).toList());
+            });
+        }
     }
 
     private static boolean exists(@Nullable Change record) {

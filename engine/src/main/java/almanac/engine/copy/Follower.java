@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * mirror only moves forward; so no copy moves backward, whatever disk the node came back with. Tasks only.
  */
 final class Follower {
+    private static final long ROOM_MILLIS = 20;
+
     /** How far it is with the copies that the node had at its start. */
     private enum Phase {
         BEFORE_BARRIER,
@@ -118,9 +120,20 @@ final class Follower {
                 .map(name -> fallBehind(name, true))
                 .filter(Objects::nonNull)
                 .iterator();
-        FirstLoads.run(scheduler, all, loads.mostReadAhead, dormancy::awaitRoom, loads::begin, this::carryOn);
+        FirstLoads.run(scheduler, all, loads.mostReadAhead, this::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
         dormancy.lookAgain();
+    }
+
+    /** A copy that waits for its first load takes as much of the heap as one that is loaded. */
+    private void awaitRoom() {
+        while (behind.stream()
+                        .filter(copy -> copy.view() == null && copy.setback == null)
+                        .count()
+                > 2L * loads.mostReadAhead) {
+            scheduler.sleep(ROOM_MILLIS);
+        }
+        dormancy.awaitRoom();
     }
 
     private void changed(String key) {

@@ -10,6 +10,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.task.Tasks;
 import almanac.format.cells.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,7 +142,8 @@ class DormantCopiesTest {
         Scene.small(scene -> {
             Machine node = withDormantCopy(scene);
             node.crash();
-            scene.network.holdRequests(starting("get").and(message -> message.from().equals(node.id)));
+            scene.network.holdRequests(
+                    starting("get").and(message -> message.from().equals(node.id)));
             node.start();
             scene.cluster.within(5000, "it is ready", node.engine::isReady);
 
@@ -178,6 +180,29 @@ class DormantCopiesTest {
             awaitDormant(scene, node, 1);
 
             assertThat(node.disk.shelved).hasSize(1);
+        });
+    }
+
+    @Test
+    void restartMakesCopiesOnlyAsFastAsItLoadsThem() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            scene.auditor.stop();
+            int tables = 600;
+            Tasks.forEach(
+                    scene.outside,
+                    tables,
+                    20,
+                    table -> scene.send(scene.upload(new TableName("acme", "t" + table), "", file(1, "new"))));
+            node.crash();
+            node.disk.shelved.clear();
+            scene.network.holdRequests(
+                    starting("get").and(message -> message.from().equals(node.id)));
+            node.start();
+            scene.cluster.within(5000, "it begins", () -> node.engine.copies().count() > 0);
+            scene.outside.sleep(100);
+
+            assertThat(node.engine.copies().count()).isLessThan(tables / 2);
         });
     }
 

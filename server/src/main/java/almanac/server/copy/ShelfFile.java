@@ -83,7 +83,9 @@ final class ShelfFile implements Shelf {
             List<ShelfSlot> slots = new ArrayList<>();
             try {
                 giveUpUnread();
-                long bytes = things.stream().mapToLong(thing -> ShelfSlot.bytesFor(thing.length)).sum();
+                long bytes = things.stream()
+                        .mapToLong(thing -> ShelfSlot.bytesFor(thing.length))
+                        .sum();
                 if (!disk.hasRoomFor(bytes, Address.Kind.BASE)) {
                     throw MappedFiles.full("The disk is too full for idle tables, which stay on the heap.");
                 }
@@ -114,7 +116,8 @@ final class ShelfFile implements Shelf {
         ByteBuffer stored = ByteBuffer.allocate(slot.bytes());
         try {
             while (stored.hasRemaining()) {
-                stored.put(Disk.read(file(), slot.position() + stored.position(), Math.min(STEP_BYTES, stored.remaining())));
+                stored.put(Disk.read(
+                        file(), slot.position() + stored.position(), Math.min(STEP_BYTES, stored.remaining())));
             }
         } catch (IOException e) {
             throw new CorruptFileException("an idle table can't be read from the disk: " + e.getMessage());
@@ -152,17 +155,19 @@ final class ShelfFile implements Shelf {
         int at = 0;
         while (at < step.limit()) {
             ShelfSlot slot = ShelfSlot.at(start + at, step.getLong(at));
-            byte[] thing = slot == null ? null : at + slot.bytes() <= step.limit() ? slot.thingIn(step, at) : readIfSound(slot);
+            byte[] thing = slot == null
+                    ? null
+                    : at + slot.bytes() <= step.limit() ? slot.thingIn(step, at) : readIfSound(slot);
             if (slot == null || thing == null) {
                 at += ShelfSlot.UNIT_BYTES;
             } else {
-                passGap(step.array(), (int) (end - start), at);
+                passGap(step, (int) (end - start), at);
                 kept.add(new Kept(slot.number(), thing));
                 pass(slot.bytes());
                 at += slot.bytes();
             }
         }
-        passGap(step.array(), (int) (end - start), at);
+        passGap(step, (int) (end - start), at);
     }
 
     private byte @Nullable [] readIfSound(ShelfSlot slot) {
@@ -173,9 +178,9 @@ final class ShelfFile implements Shelf {
         }
     }
 
-    private void passGap(byte[] step, int from, int to) throws IOException {
+    private void passGap(ByteBuffer step, int from, int to) throws IOException {
         if (from < to) {
-            if (!Arrays.equals(step, from, to, ZEROS, 0, to - from)) {
+            if (!step.slice(from, to - from).equals(ByteBuffer.wrap(ZEROS, 0, to - from))) {
                 write(end, ZEROS, to - from);
             }
             gaps.add(new Gap(to - from, end));

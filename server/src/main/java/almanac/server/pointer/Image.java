@@ -7,6 +7,7 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.server.net.Versions;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
@@ -58,6 +59,15 @@ record Image(Position position, Changes map, Voters voters) {
 
     /** Throws {@link CorruptFileException} for damage, and {@link IllegalStateException} for another release's image. */
     static Image read(byte[] bytes) {
+        return read(bytes, Wire::readChanges);
+    }
+
+    /** The same for a mirror, which keeps the records in a form of its own. */
+    static Changes viewMap(byte[] bytes) {
+        return read(bytes, in -> Wire.viewChanges(bytes, in.position())).map();
+    }
+
+    private static Image read(byte[] bytes, Function<Decoder, Changes> map) {
         int end = bytes.length - Integer.BYTES;
         if (end <= 0 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
             throw new CorruptFileException("the pointer snapshot fails its checksum");
@@ -69,7 +79,7 @@ record Image(Position position, Changes map, Voters voters) {
         }
         Position position = Position.read(in);
         Voters voters = format < FIRST_FORMAT_WITH_VOTERS ? Voters.UNKNOWN : Voters.read(in);
-        return new Image(position, Wire.viewChanges(bytes, in.position()), voters);
+        return new Image(position, map.apply(in), voters);
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -1,7 +1,5 @@
 package almanac.server.pointer;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +17,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.PoolOptions;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -156,13 +156,14 @@ final class MemberCalls implements AutoCloseable {
                 .map(_ -> drain(pieces))
                 .compose(body -> response.statusCode() == 200
                         ? Future.succeededFuture(body)
-                        : Future.failedFuture(
-                                new IOException(member.id() + " answered " + response.statusCode() + ": " + new String(body, UTF_8))));
+                        : Future.failedFuture(new IOException(
+                                member.id() + " answered " + response.statusCode() + ": " + new String(body, UTF_8))));
     }
 
     /** The connection keeps its last response's handler, which must not keep a whole map. */
     private static byte[] drain(List<byte[]> pieces) {
-        ByteBuffer all = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.length).sum());
+        ByteBuffer all = ByteBuffer.allocate(
+                pieces.stream().mapToInt(piece -> piece.length).sum());
         pieces.forEach(all::put);
         pieces.clear();
         return all.array();

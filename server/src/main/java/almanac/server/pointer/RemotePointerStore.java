@@ -117,7 +117,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
             for (NodeConfig member : order.subList(1, order.size())) {
                 bytes = bytes.exceptionallyCompose(_ -> calls.download(member, uri));
             }
-            bytes.thenApplyAsync(image -> answer.complete(Image.read(image).map()), RESYNC_THREAD)
+            bytes.thenApplyAsync(image -> answer.complete(Image.viewMap(image)), RESYNC_THREAD)
                     .exceptionally(failure -> answer.completeExceptionally(ErrorCode.UNAVAILABLE.because(
                             "no pointer node sent its map (" + AlmanacException.unwrap(failure) + "); retry")));
         });

@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import java.util.AbstractList;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
@@ -9,6 +8,7 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.Update;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
