@@ -4,11 +4,14 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.NodeLaunch;
 import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.PageCache;
 import almanac.server.node.NodeFolder;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -122,9 +126,8 @@ final class CapacityBenchmark extends Benchmark {
                 cluster.running == null && cluster.serving == 1,
                 "this needs a cluster of its own, with one serving node");
         require(
-                !phases.contains(Phase.AMPLE)
-                        || (durationSeconds == 0 && phases.indexOf(Phase.AMPLE) == phases.size() - 1),
-                "the phase ample lifts the limit for good, so it must come last, and without --duration");
+                !phases.contains(Phase.AMPLE) || durationSeconds == 0,
+                "the phase ample lifts the limit for good, so it can't be repeated by --duration");
         long otherBytes = (long) (times * megabytes * MEGABYTE) - TableSet.copyBytes(data.rows);
         require(
                 tables >= 10 && hotShare > 0 && otherBytes >= 2.5 * hotShare * megabytes * MEGABYTE,
@@ -164,11 +167,32 @@ final class CapacityBenchmark extends Benchmark {
                         megabytes);
                 report.errors("in the set-up", run.model.findings);
                 new Trial(run, report, group, run.cluster.folderOf(node)).play();
+                timeRestart(run, report, group, local, node);
                 report.line("verified", "%,d answers at the latest versions", run.verify(SCANNED_KEYS));
             } finally {
                 local.kill(node.id());
             }
         }
+    }
+
+    /** With none of its files in the system's cache. */
+    private void timeRestart(Run run, Report report, ControlGroup group, LocalCluster local, NodeConfig node)
+            throws IOException, InterruptedException {
+        local.kill(node.id());
+        try (Stream<Path> files = Files.list(run.cluster.folderOf(node).resolve("copies"))) {
+            for (Path file : files.toList()) {
+                PageCache.writeBack(file);
+                PageCache.forget(file, 0);
+            }
+        }
+        group.limitMemory(megabytes * MEGABYTE);
+        long readBytes = group.readBytes();
+        long startNanos = System.nanoTime();
+        restartWithin(group, local, node);
+        double seconds = secondsSince(startNanos);
+        report.line(
+                "restart", "ready in %.1f s, having read %,d MB", seconds, (group.readBytes() - readBytes) / MEGABYTE);
+        report.figure("restart_seconds", seconds);
     }
 
     /** With the heap that it would choose on a machine of that size. */
@@ -213,6 +237,9 @@ final class CapacityBenchmark extends Benchmark {
         private final TableSet all;
         private volatile TableSet hot;
         private volatile TableSet cold;
+
+        /** Of the names of phases that come after the limit was lifted. */
+        private String prefix = "";
 
         Trial(Run run, Report report, ControlGroup group, Path folder) {
             this.run = run;
@@ -269,7 +296,7 @@ final class CapacityBenchmark extends Benchmark {
                 case MOVE -> {
                     hot = cold.some(hotBytes(), random);
                     cold = all.without(hot);
-                    time("moving", () -> Thread.sleep(TURNING_HOT));
+                    time("moving", this::turnHot);
                     time("moved", wait);
                 }
                 case LARGEST -> {
@@ -285,6 +312,7 @@ final class CapacityBenchmark extends Benchmark {
                     group.limitMemory(-1);
                     time("filling", () -> Thread.sleep(TURNING_HOT));
                     time(name, wait);
+                    prefix = name + "_";
                 }
             }
         }
@@ -321,6 +349,22 @@ final class CapacityBenchmark extends Benchmark {
             report.line("", "%,d keys scanned a second", scanned.sum() / seconds);
         }
 
+        /** The disk's reads show when the hot tables have left it. */
+        private void turnHot() throws IOException, InterruptedException {
+            long[] reads = new long[(int) TURNING_HOT.toSeconds()];
+            for (int second = 0; second < reads.length; second++) {
+                long before = group.reads();
+                Thread.sleep(Duration.ofSeconds(1));
+                reads[second] = group.reads() - before;
+            }
+            report.line(
+                    "",
+                    "thousands of reads in each second: %s",
+                    Arrays.stream(reads)
+                            .mapToObj(count -> Long.toString(Math.round(count / 1000.0)))
+                            .collect(Collectors.joining(" ")));
+        }
+
         private void stall() throws IOException, InterruptedException {
             for (long startNanos = System.nanoTime(); secondsSince(startNanos) < seconds; ) {
                 group.limitReads(folder, STALLED_READS_PER_SECOND);
@@ -331,11 +375,13 @@ final class CapacityBenchmark extends Benchmark {
         }
 
         /** Prints the latencies while the work runs. */
-        private void time(String name, Work work) throws IOException, InterruptedException {
+        private void time(String phase, Work work) throws IOException, InterruptedException {
+            String name = prefix + phase;
             Metrics.Sample before = run.metrics.of(Role.SERVE);
             hotTimes.reset();
             coldTimes.reset();
             long reads = group.reads();
+            long readBytes = group.readBytes();
             FutureTask<Boolean> working = new FutureTask<>(() -> {
                 work.run();
                 return true;
@@ -355,11 +401,12 @@ final class CapacityBenchmark extends Benchmark {
             double hits = node.mostSince(before, "almanac_serve_row_cache_hits");
             report.line(
                     name,
-                    "hot %s; cold %s; sent late by p99 %.2f; %,.0f reads/s; %,.0f MB held; %.0f%% of rows cached",
+                    "hot %s; cold %s; sent late by p99 %.2f; %,.0f reads/s of %,.0f MB/s; %,.0f MB held; %.0f%% of rows cached",
                     describe(name + "_hot", hotTimes),
                     describe(name + "_cold", coldTimes),
                     hotTimes.total(Series.LATENESS).p99(),
                     (group.reads() - reads) / hotTimes.seconds(),
+                    (group.readBytes() - readBytes) / hotTimes.seconds() / MEGABYTE,
                     node.most("almanac_serve_held_bytes") / MEGABYTE,
                     100 * hits / Math.max(1, hits + node.mostSince(before, "almanac_serve_row_cache_misses")));
             report.errors("in " + name, run.model.findings);

@@ -55,7 +55,15 @@ final class ControlGroup implements AutoCloseable {
 
     /** All that its processes have read from disks. */
     long reads() throws IOException {
-        return Files.readAllLines(disk.resolve("blkio.throttle.io_serviced")).stream()
+        return sumOfReads("blkio.throttle.io_serviced");
+    }
+
+    long readBytes() throws IOException {
+        return sumOfReads("blkio.throttle.io_service_bytes");
+    }
+
+    private long sumOfReads(String file) throws IOException {
+        return Files.readAllLines(disk.resolve(file)).stream()
                 .filter(line -> line.contains(" Read "))
                 .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();

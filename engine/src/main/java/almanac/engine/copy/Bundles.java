@@ -1,12 +1,10 @@
 package almanac.engine.copy;
 
-import org.jspecify.annotations.Nullable;
-import almanac.engine.core.TableName;
-import java.util.function.Function;
-import almanac.engine.catalog.Versioned;
-import almanac.engine.catalog.Pointer;
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.TableName;
 import almanac.engine.port.Shelf;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
@@ -23,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** All that a small copy holds, as one array for the {@link Shelf}. It starts with a label, by which a later
  * process knows whether it is still current. */
@@ -35,7 +35,11 @@ record Bundles(CopyFiles from) {
 
     private record Label(String table, long generation, long version, FileRef snapshot) {
         static Label of(Versioned<Pointer> pointer) {
-            return new Label(pointer.name(), pointer.generation(), pointer.get().version(), pointer.get().snapshot());
+            return new Label(
+                    pointer.name(),
+                    pointer.generation(),
+                    pointer.get().version(),
+                    pointer.get().snapshot());
         }
 
         static Label decode(Decoder in) {
@@ -62,7 +66,8 @@ record Bundles(CopyFiles from) {
     }
 
     /** The present pointer of a bundle's table, or null unless the bundle is of that one. */
-    static @Nullable Versioned<Pointer> pointerOf(byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
+    static @Nullable Versioned<Pointer> pointerOf(
+            byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
         Decoder in = new Decoder(bundle);
         if (in.number() != FORMAT_VERSION) {
             return null;
@@ -77,8 +82,8 @@ record Bundles(CopyFiles from) {
         Map<KeyedFile, FileRef> names = new HashMap<>();
         loaded.files().forEach((name, file) -> names.put(file, name));
         Encoder out = new Encoder().number(FORMAT_VERSION);
-Label.of(pointer).encode(out);
-out.number(loaded.view().hash().seed());
+        Label.of(pointer).encode(out);
+        out.number(loaded.view().hash().seed());
         loaded.base().encode(out);
         return out.list(loaded.view().layers(), (layer, _) -> {
                     out.number(layer.kind().ordinal()).list(List.of(layer.files()), (file, _) -> {
@@ -93,7 +98,7 @@ out.number(loaded.view().hash().seed());
     CopyState.Loaded open(byte[] bundle, long generation, long version) {
         Decoder in = new Decoder(bundle);
         Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table"));
-KeyHash hash = new KeyHash(in.number());
+        KeyHash hash = new KeyHash(in.number());
         HeldBase base = HeldBase.decode(from.scheduler(), from.keyed(), in);
         List<BundledLayer> layers = in.list(_ -> new BundledLayer(
                 Layer.Kind.values()[in.count()], in.list(_ -> new Bundled(FileRef.decode(in), in.bytes()))));

@@ -23,6 +23,9 @@ public final class CachedRows {
     /** What the cache has for a key without a row. */
     private static final byte[] NO_ROW = new byte[0];
 
+    /** One row in so many, which is enough to notice when keys come again. */
+    private static final int KEPT_OF_A_SCAN = 16;
+
     private final RowCache cache;
     private final LongAdder hits = new LongAdder();
     private final LongAdder misses = new LongAdder();
@@ -49,7 +52,7 @@ public final class CachedRows {
         if (loaded == null || !loaded.view().equals(view) || !isOnDisk(loaded, true)) {
             return view;
         }
-        return view.through((keys, files) -> find(cache.of(copy.name.tenant()), fileOf(loaded), keys, files));
+        return view.through((keys, files) -> find(copy, fileOf(loaded), keys, files));
     }
 
     /** What a read of the view gives, or null if it needs the disk. */
@@ -60,7 +63,7 @@ public final class CachedRows {
         }
         boolean[] missed = {false};
         T result = read.apply(view.through((keys, _) -> {
-            Rows rows = find(cache.of(copy.name.tenant()), fileOf(loaded), keys, null);
+            Rows rows = find(copy, fileOf(loaded), keys, null);
             missed[0] |= rows == null;
             return rows;
         }));
@@ -76,8 +79,8 @@ public final class CachedRows {
         return loaded.parts().getLast().files().id;
     }
 
-    private @Nullable Rows find(
-            RowCache.Share share, long file, Keys keys, @Nullable Function<Keys, @Nullable Rows> files) {
+    private @Nullable Rows find(Copy copy, long file, Keys keys, @Nullable Function<Keys, @Nullable Rows> files) {
+        RowCache.Share share = cache.of(copy.name.tenant());
         byte[][] values = new byte[keys.count()][];
         for (int index = 0; index < values.length; index++) {
             values[index] = share.get(file, keyAt(keys, index));
@@ -95,8 +98,13 @@ public final class CachedRows {
             }
             for (int at = 0; at < lacking.length; at++) {
                 values[lacking[at]] = requireNonNullElse(read.stored(at), NO_ROW);
-                share.put(file, keyAt(keys, lacking[at]), values[lacking[at]]);
+                if (++copy.heat.freshKeys % KEPT_OF_A_SCAN == 0 || !copy.heat.isScanned()) {
+                    share.put(file, keyAt(keys, lacking[at]), values[lacking[at]]);
+                }
             }
+        }
+        if (lacking.length < values.length) {
+            copy.heat.freshKeys = 0;
         }
         hits.add(values.length - lacking.length);
         misses.add(lacking.length);

@@ -1,10 +1,9 @@
 package almanac.engine.copy;
 
-import java.util.function.Function;
-import almanac.engine.catalog.Versioned;
-import almanac.engine.catalog.Pointer;
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Scheduler;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,7 +221,10 @@ final class Dormancy {
     }
 
     private void putAway(List<Idle> chosen) {
-        List<Leaving> batch = new ArrayList<>(chosen.stream().filter(this::maySleep).map(idle -> new Leaving(idle, requireNonNull(idle.copy().wanted))).toList());
+        List<Leaving> batch = new ArrayList<>(chosen.stream()
+                .filter(this::maySleep)
+                .map(idle -> new Leaving(idle, requireNonNull(idle.copy().wanted)))
+                .toList());
         if (batch.isEmpty()) {
             return;
         }
@@ -232,7 +235,7 @@ final class Dormancy {
             Copy copy = idle.copy();
             if (maySleep(idle)) {
                 add(batch.get(index).pointer(), slots[index]);
-if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
+                if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
                     readBeforeSleep.add(copy.name);
                 }
                 copies.forget(copy);
@@ -246,7 +249,8 @@ if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
     }
 
     private void add(Versioned<Pointer> pointer, long slot) {
-        sleepers.put(pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), slot));
+        sleepers.put(
+                pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), slot));
     }
 
     /** Those that can't be bundled leave the list. A lookup will find their damage. */

@@ -15,7 +15,7 @@ import java.util.function.Function;
  * cost them more than their files do. Their reads are sent together, so that they share requests to the store.
  */
 final class FirstLoads {
-        private static final int BATCHES_AT_ONCE = 6;
+    private static final int BATCHES_AT_ONCE = 6;
 
     private FirstLoads() {}
 
@@ -43,7 +43,7 @@ final class FirstLoads {
     static void run(
             Scheduler scheduler,
             Iterator<Copy> copies,
-int mostAtOnce,
+            int mostAtOnce,
             Runnable awaitRoom,
             Function<Copy, PropagationWorkflow> start,
             Consumer<Copy> afterwards) {

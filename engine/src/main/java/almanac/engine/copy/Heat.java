@@ -10,13 +10,31 @@ final class Heat {
     /** A burst, or a scan that passes through, doesn't repay reading a table. */
     private static final int LEAST_ROUNDS = 3;
 
+    /** A table that is silent for so many times its usual gap has gone out of use, and starts afresh. */
+    private static final int SILENT_GAPS = 8;
+
+    private static final int LEAST_SILENT_ROUNDS = 32;
+    private static final int MOST_SILENT_ROUNDS = 600;
+
+    /** So many keys without one that comes again are a scan. */
+    private static final int SCAN_KEYS = 2000;
+
+    /** A scan gets the memory that others have hardly any use for. */
+    private static final int SCAN_DISCOUNT = 64;
+
     /** Since the last round. Any thread adds to it without a lock, so it is rough. */
     int lookups;
 
+    /** The keys that were lately read from the disk since the row cache last had one. It is as rough. */
+    int freshKeys;
+
     private float recent;
 
-    /** A bit for each of the last rounds in which it was looked up. */
+    /** In how many rounds it was looked up, as far as that matters, and how many usually lie between them. */
     private int rounds;
+
+    private float gapRounds;
+    private int silentRounds;
 
     private volatile boolean isTouched;
     private int idleRounds;
@@ -50,19 +68,35 @@ final class Heat {
         }
         int counted = lookups;
         lookups = 0;
-        rounds = rounds << 1 | (counted > 0 ? 1 : 0);
-        recent = rounds == 0 ? 0 : recent - recent / REMEMBERED_ROUNDS + counted;
+        freshKeys -= freshKeys / REMEMBERED_ROUNDS;
+        recent += counted - recent / REMEMBERED_ROUNDS;
+        silentRounds++;
+        if (counted > 0) {
+            gapRounds = rounds == 0 ? MOST_SILENT_ROUNDS : gapRounds + (silentRounds - gapRounds) / rounds;
+            rounds = Math.min(rounds + 1, REMEMBERED_ROUNDS);
+            silentRounds = 0;
+        } else if (silentRounds > Math.clamp(SILENT_GAPS * gapRounds, LEAST_SILENT_ROUNDS, MOST_SILENT_ROUNDS)) {
+            cool();
+        }
     }
 
-    double recent() {
-        return recent;
+    /** About how many lookups a round it has. The last few rounds say little of a table that is asked for seldom. */
+    double rate() {
+        double bySpacing = rounds == 0 ? 0 : 1.0 / Math.max(gapRounds, silentRounds);
+        double rate = Math.max(bySpacing, (recent - LEAST_ROUNDS) / REMEMBERED_ROUNDS);
+        return isScanned() ? rate / SCAN_DISCOUNT : rate;
     }
 
     boolean isSteady() {
-        return Integer.bitCount(rounds) >= LEAST_ROUNDS;
+        return rounds >= LEAST_ROUNDS;
+    }
+
+    boolean isScanned() {
+        return freshKeys > SCAN_KEYS;
     }
 
     void cool() {
+        recent = 0;
         rounds = 0;
     }
 }

@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,7 +30,19 @@ final class HotFiles {
 
     private static final long PREPARED_BYTES = 32 << 20;
 
-    private record Claim(Copy copy, Residence files, double worth) {}
+    /** A part of a table spares some reads, but only the whole takes its lookups off the disk. */
+    private static final int WHOLE_ADVANTAGE = 4;
+
+    /** A lookup a round for each GiB. With fewer, hours would pass before they had read as much as holding does. */
+    private static final double LEAST_WORTH = 1.0 / (1 << 30);
+
+    /** More is held only while one part in so many stays free, since the room changes a little all the time. */
+    private static final int SLACK_PARTS = 64;
+
+    private record Claim(Copy copy, Residence files, double worth, boolean isForAll) {}
+
+    /** To hold so many of the first files. */
+    private record Grant(Copy copy, Residence files, int count) {}
 
     private final Scheduler scheduler;
     private final FileMemory memory;
@@ -75,8 +89,8 @@ final class HotFiles {
         }
         List<CompletableFuture<?>> holds = new ArrayList<>();
         for (Copy.Part part : next) {
-            if (part.layerBytes() <= PREPARED_BYTES && isLacking(part.files())) {
-                holds.add(hold(part.files(), true));
+            if (part.layerBytes() <= PREPARED_BYTES && !held.contains(part.files()) && !coming.contains(part.files())) {
+                holds.add(hold(part.files(), part.files().filesWithin(PREPARED_BYTES), true));
             }
         }
         scheduler.awaitDone(CompletableFuture.allOf(holds.toArray(CompletableFuture<?>[]::new)), PREPARE_MILLIS);
@@ -85,62 +99,78 @@ final class HotFiles {
     private void move(long endMillis) {
         wasScarce = memory.isScarce();
         Set<Residence> gone = new LinkedHashSet<>(held);
-        List<Claim> chosen = wasScarce ? scheduler.computed(this::choose) : List.of();
-        chosen.forEach(claim -> gone.remove(claim.files()));
-        gone.forEach(Residence::letGo);
+        List<Grant> chosen = wasScarce ? scheduler.computed(this::choose) : List.of();
+        for (Grant grant : chosen) {
+            if (gone.remove(grant.files()) && grant.count() < grant.files().heldFiles()) {
+                grant.files().letGo(grant.count());
+            }
+        }
+        gone.forEach(files -> files.letGo(0));
         gone.forEach(held::remove);
-        for (Claim claim : chosen) {
-            if (isLacking(claim.files()) && scheduler.monotonicMillis() <= endMillis) {
-                scheduler.troubles().attempt("hold a table in memory", () -> hold(claim));
+        for (Grant grant : chosen) {
+            if (isLacking(grant) && scheduler.monotonicMillis() <= endMillis) {
+                scheduler.troubles().attempt("hold a table in memory", () -> hold(grant));
             }
         }
     }
 
     /** The worthiest first. On another thread, since it goes over all copies. */
-    private List<Claim> choose() {
-        List<Claim> claims = new ArrayList<>();
-        for (Copy copy : copies) {
-            for (Copy.Part part : copy.parts()) {
-                boolean isHeld = part.files().place() == Residence.Place.HELD;
-                if (isHeld || copy.heat.isSteady()) {
-                    double worth = (isHeld ? HELD_ADVANTAGE : 1) * copy.heat.recent() / part.layerBytes();
-                    claims.add(new Claim(copy, part.files(), worth));
-                }
-            }
-        }
-        claims.sort(Comparator.comparingDouble(Claim::worth).reversed());
-        List<Claim> chosen = new ArrayList<>();
+    private List<Grant> choose() {
+        Queue<Claim> claims = claims();
+        List<Grant> chosen = new ArrayList<>();
         long room = memory.holdableBytes();
-        for (Claim claim : claims) {
-            if (claim.files().bytes() <= room) {
-                room -= claim.files().bytes();
-                chosen.add(claim);
+        long slack = room / SLACK_PARTS;
+        for (Claim claim = claims.poll(); claim != null; claim = claims.poll()) {
+            Residence files = claim.files();
+            long mostBytes = Math.min(room, Math.max(room - slack, files.bytesOfFirst(files.heldFiles())));
+            int count = files.filesWithin(mostBytes);
+            if (files.bytes() <= mostBytes || (count > 0 && !claim.isForAll())) {
+                room -= files.bytesOfFirst(count);
+                chosen.add(new Grant(claim.copy(), files, count));
+            } else if (count > 0) {
+                claims.add(new Claim(claim.copy(), files, claim.worth() / WHOLE_ADVANTAGE, false));
             }
         }
         return chosen;
     }
 
-    private void hold(Claim claim) {
+    private Queue<Claim> claims() {
+        Queue<Claim> claims =
+                new PriorityQueue<>(Comparator.comparingDouble(Claim::worth).reversed());
+        for (Copy copy : copies) {
+            for (Copy.Part part : copy.parts()) {
+                boolean isHeld = part.files().heldFiles() > 0;
+                double worth = copy.heat.rate() / part.layerBytes();
+                if (isHeld || (copy.heat.isSteady() && worth >= LEAST_WORTH)) {
+                    claims.add(new Claim(copy, part.files(), (isHeld ? HELD_ADVANTAGE : 1) * worth, true));
+                }
+            }
+        }
+        return claims;
+    }
+
+    private void hold(Grant grant) {
         try {
-            scheduler.await(hold(claim.files(), false));
+            scheduler.await(hold(grant.files(), grant.count(), false));
         } catch (RuntimeException e) {
-            if (claim.copy().parts().stream().anyMatch(part -> part.files().equals(claim.files()))) {
+            if (grant.copy().parts().stream().anyMatch(part -> part.files().equals(grant.files()))) {
                 // So that one with a bad sector doesn't keep the others waiting.
-                claim.copy().heat.cool();
+                grant.copy().heat.cool();
                 throw e;
             }
         }
     }
 
-    private boolean isLacking(Residence files) {
-        return !held.contains(files) && !coming.contains(files);
+    private boolean isLacking(Grant grant) {
+        return (!held.contains(grant.files()) || grant.files().heldFiles() < grant.count())
+                && !coming.contains(grant.files());
     }
 
-    private CompletableFuture<?> hold(Residence files, boolean isNew) {
+    private CompletableFuture<?> hold(Residence files, int count, boolean isNew) {
         coming.add(files);
         return scheduler.spawn(() -> {
             try {
-                scheduler.await(files.hold(isNew));
+                scheduler.await(files.hold(count, isNew));
                 return held.add(files);
             } finally {
                 coming.remove(files);

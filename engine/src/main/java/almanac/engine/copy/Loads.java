@@ -43,7 +43,7 @@ final class Loads {
         this.awaited = awaited;
         this.hot = hot;
         this.damage = damage;
-this.mostReadAhead = Math.clamp(cacheBytes / READ_AHEAD_BYTES, MIN_AT_ONCE, MOST_READ_AHEAD);
+        this.mostReadAhead = Math.clamp(cacheBytes / READ_AHEAD_BYTES, MIN_AT_ONCE, MOST_READ_AHEAD);
         this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
     }
 

@@ -55,7 +55,9 @@ public record Tally(
             boolean isCold = false;
             for (Copy.Part part : loaded.parts()) {
                 Place place = part.files().place();
-                byPlace[place.ordinal()] += part.files().bytes();
+                long heldBytes = part.files().bytesOfFirst(part.files().heldFiles());
+                byPlace[Place.HELD.ordinal()] += heldBytes;
+                byPlace[place.ordinal()] += part.files().bytes() - heldBytes;
                 bytes += part.files().bytes();
                 isCold |= place == Place.ON_DISK;
             }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Files that are in memory together or not at all: a row set's, its index, or one keyed file. Tasks move them while any thread
+ * Files that count as in memory together or not at all: a row set's, its index, or one keyed file. Tasks move them while any thread
  * reads.
  */
 public final class Residence implements Pages {
@@ -37,6 +37,9 @@ public final class Residence implements Pages {
 
     /** Null unless it is one file without a mapping of its own, which is held as a copy. */
     private @Nullable KeyedFile spilled;
+
+    /** So many of the first files are held. Some are enough to spare a part of the reads. */
+    private volatile int heldFiles;
 
     private volatile boolean held;
 
@@ -74,30 +77,53 @@ public final class Residence implements Pages {
         return spilled != null;
     }
 
+    public int heldFiles() {
+        return heldFiles;
+    }
+
+    public long bytesOfFirst(int count) {
+        return count == files.size()
+                ? bytes
+                : files.subList(0, count).stream()
+                        .mapToLong(MemorySegment::byteSize)
+                        .sum();
+    }
+
+    /** How many of its first files fit. */
+    public int filesWithin(long roomBytes) {
+        int count = 0;
+        for (long left = roomBytes; count < files.size() && files.get(count).byteSize() <= left; count++) {
+            left -= files.get(count).byteSize();
+        }
+        return count;
+    }
+
     /**
-     * Unless it fails, it is matched by one {@link #letGo}.
+     * Holds more of its files, up to so many. Unless it fails, a {@link #letGo} must follow some time after it.
      *
      * @param isNew as for {@link FileMemory#holdCopy}
      */
-    public CompletableFuture<?> hold(boolean isNew) {
+    public CompletableFuture<?> hold(int count, boolean isNew) {
         KeyedFile small = spilled;
-        if (small == null) {
-            return memory.hold(files).thenRun(() -> held = true);
-        }
-        return memory.holdCopy(files.getFirst(), isNew).thenAccept(copy -> {
-            small.readFrom(copy);
-            held = true;
+        CompletableFuture<?> moved = small == null
+                ? memory.hold(files.subList(heldFiles, count))
+                : memory.holdCopy(files.getFirst(), isNew).thenAccept(small::readFrom);
+        return moved.thenRun(() -> {
+            heldFiles = count;
+            held = count == files.size();
         });
     }
 
-    public void letGo() {
+    /** Of all but so many. */
+    public void letGo(int kept) {
         held = false;
         if (spilled == null) {
-            memory.letGo(files);
+            memory.letGo(files.subList(kept, heldFiles));
         } else {
             memory.letGoOfCopy(spilled.bytes());
             spilled.readFrom(files.getFirst());
         }
+        heldFiles = kept;
     }
 
     Source addRows(MemorySegment mapped) {

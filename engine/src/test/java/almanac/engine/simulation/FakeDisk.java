@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import java.util.ArrayList;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
@@ -20,6 +19,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

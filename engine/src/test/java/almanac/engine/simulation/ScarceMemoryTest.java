@@ -9,6 +9,7 @@ import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,58 @@ class ScarceMemoryTest {
                         node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(OTHER, many, 1, 2000))));
             }
             assertThat(onLoop(node, TABLE)).isNotNull();
+        });
+    }
+
+    @Test
+    void scanInManySmallLookupsDoesNotEither() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            lookUp(scene, node, TABLE, FIRST, 5);
+            for (int lookup = 0; lookup < 600; lookup++) {
+                Keys fresh = Keys.of(IntStream.range(100 * lookup, 100 * lookup + 100)
+                        .mapToObj(row -> "k" + row)
+                        .toList());
+                scene.outside.await(
+                        node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(OTHER, fresh, 1, 2000))));
+                if (lookup % 100 == 99) {
+                    lookUp(scene, node, TABLE, FIRST, 1);
+                    assertThat(onLoop(node, TABLE)).isNotNull();
+                }
+            }
+        });
+    }
+
+    @Test
+    void tableThatIsAskedForOnceAMinuteIsHeldWhereThereIsRoom() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            for (int minute = 0; minute < 4; minute++) {
+                scene.outside.sleep(60_000);
+                scene.outside.await(
+                        node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(OTHER, KEYS, 1, 2000))));
+            }
+            scene.outside.sleep(3000);
+            assertThat(onLoop(node, OTHER)).isNotNull();
+        });
+    }
+
+    @Test
+    void tableThatIsTooLargeIsHeldInPartAsTheRoomChanges() {
+        Scene.nightly(scene -> {
+            Machine node = scene.cluster.machine("serve-1");
+            scene.replace("", file(1000, FIRST));
+            scene.outside.sleep(3000);
+            long bytes = node.engine.copies().tally().cachedBytes();
+            for (int percent : List.of(80, 95, 70)) {
+                node.disk.memory.bytes = bytes * percent / 100;
+                lookUp(scene, node, TABLE, FIRST, 5);
+                assertThat(node.disk.memory.heldBytes)
+                        .isBetween(bytes * (percent - 8) / 100, node.disk.memory.bytes)
+                        .isEqualTo(node.engine.copies().tally().heldBytes());
+            }
+            scene.drop();
+            scene.cluster.within(3000, "nothing is held", () -> node.disk.memory.heldBytes == 0);
         });
     }
 

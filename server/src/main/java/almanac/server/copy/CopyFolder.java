@@ -279,7 +279,8 @@ public final class CopyFolder implements MappedFiles {
         upkeep.execute(() -> {
             inherited.clear();
             try (Stream<Path> files = Files.list(folder)) {
-                files.filter(path -> !Trash.holds(path) && !packed.holds(path) && !shelf.holds(path)).forEach(mappings::discardIfUnused);
+                files.filter(path -> !Trash.holds(path) && !packed.holds(path) && !shelf.holds(path))
+                        .forEach(mappings::discardIfUnused);
             } catch (IOException e) {
                 LOG.warn("Old copies in {} can't be listed", folder, e);
             }

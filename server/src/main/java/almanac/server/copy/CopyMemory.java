@@ -27,7 +27,10 @@ final class CopyMemory implements FileMemory {
     private static final double SCARCE_UNTIL = 0.8;
 
     /** The rest caches the other tables' pages, and is slack for other processes. */
-    private static final double HELD_SHARE = 0.75;
+    private static final double HELD_SHARE = 0.875;
+
+    /** The same, however small the node. */
+    private static final long UNHELD_BYTES = 96 << 20;
 
     /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
     private static final double UNWRITTEN_SHARE = 0.2;
@@ -56,7 +59,8 @@ final class CopyMemory implements FileMemory {
     void noteFree(FreeMemory.Figures free, long promisedBytes) {
         roomBytes = free.bytes() + heldBytes.get();
         hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
-        holdableBytes = (long) (HELD_SHARE * (roomBytes - promisedBytes));
+        long ownBytes = roomBytes - promisedBytes;
+        holdableBytes = (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - UNHELD_BYTES));
         countMapped(0);
         rows.divide();
     }

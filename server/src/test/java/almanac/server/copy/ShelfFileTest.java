@@ -1,7 +1,5 @@
 package almanac.server.copy;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -60,7 +60,9 @@ class ShelfFileTest {
     @Test
     void nextProcessInheritsTheSoundThingsAndErasesTheTorn() throws IOException {
         Random random = new Random(2);
-        List<byte[]> things = IntStream.range(0, 600).mapToObj(index -> new byte[1 + random.nextInt(index % 50 == 0 ? 400_000 : 2000)]).toList();
+        List<byte[]> things = IntStream.range(0, 600)
+                .mapToObj(index -> new byte[1 + random.nextInt(index % 50 == 0 ? 400_000 : 2000)])
+                .toList();
         things.forEach(thing -> Arrays.fill(thing, (byte) (1 + random.nextInt(100))));
         long[] slots = shelf(0).put(things).join();
         byte[] damaged = content();
@@ -81,8 +83,12 @@ class ShelfFileTest {
         Shelf next = shelf(0);
         List<Shelf.Kept> kept = inheritAll(next);
 
-        assertThat(kept).map(Shelf.Kept::slot).isEqualTo(sound.stream().map(index -> slots[index]).toList());
-        assertThat(kept).map(Shelf.Kept::thing).containsExactlyElementsOf(sound.stream().map(things::get).toList());
+        assertThat(kept)
+                .map(Shelf.Kept::slot)
+                .isEqualTo(sound.stream().map(index -> slots[index]).toList());
+        assertThat(kept)
+                .map(Shelf.Kept::thing)
+                .containsExactlyElementsOf(sound.stream().map(things::get).toList());
         assertThat(content()).isEqualTo(Arrays.copyOf(expected, expected.length - ShelfSlot.UNIT_BYTES));
 
         next.put(Collections.nCopies(300, new byte[100])).join();
@@ -113,6 +119,9 @@ class ShelfFileTest {
     }
 
     private static List<Shelf.Kept> inheritAll(Shelf shelf) {
-        return Stream.generate(() -> shelf.inherit().join()).takeWhile(some -> !some.isEmpty()).flatMap(List::stream).toList();
+        return Stream.generate(() -> shelf.inherit().join())
+                .takeWhile(some -> !some.isEmpty())
+                .flatMap(List::stream)
+                .toList();
     }
 }
