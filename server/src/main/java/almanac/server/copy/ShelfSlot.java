@@ -2,7 +2,6 @@ package almanac.server.copy;
 
 import almanac.engine.port.Shelf;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +42,23 @@ record ShelfSlot(long position, int length) {
 
     byte[] filledWith(byte[] thing) {
         ByteBuffer stored = ByteBuffer.allocate(bytes()).putLong(~number()).put(thing);
-        return stored.putInt(checkOf(stored.array(), 0)).array();
+        return stored.putInt(checkOf(stored, 0)).array();
     }
 
     /** Null unless the slot's bytes, which start at that offset, are sound. */
     byte @Nullable [] thingIn(ByteBuffer stored, int offset) {
         int start = offset + Long.BYTES;
-        return stored.getLong(offset) == ~number() && stored.getInt(start + length) == checkOf(stored.array(), offset)
-                ? Arrays.copyOfRange(stored.array(), start, start + length)
-                : null;
+        if (stored.getLong(offset) != ~number() || stored.getInt(start + length) != checkOf(stored, offset)) {
+            return null;
+        }
+        byte[] thing = new byte[length];
+        stored.get(start, thing);
+        return thing;
     }
 
-    private int checkOf(byte[] stored, int offset) {
+    private int checkOf(ByteBuffer stored, int offset) {
         CRC32C crc = new CRC32C();
-        crc.update(stored, offset, Long.BYTES + length);
+        crc.update(stored.slice(offset, Long.BYTES + length));
         return (int) crc.getValue();
     }
 }
