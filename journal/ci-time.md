@@ -35,3 +35,11 @@ The changes were not timed one by one, and the runs behind "a third" were not ke
 With `junit.platform.execution.dryRun.enabled = true` among Surefire's parameters, the steps name each class that they would run. All 264 were named, and none twice.
 
 Fresh seeds follow from a digest of the sources, not from the clock. With the clock, running CI again would make a real failure go away.
+
+## A test that failed only on a slower machine
+
+`FullStoreAdditionTest` passed three runs of CI here, and failed one on a machine 1.4 times as slow. It waited for a restarted store node to stay unready for lack of room.
+I first guessed that the cleaner had made room, or that a put had been in flight. Four runs at once on four cores all failed, and their status showed the cause:
+since nodes [keep proof](proof.md), that one was rightly ready, because its peers had been silent for a second. The test now reboots it, and passed under that load.
+
+Four classes at once on four cores are a cheap way to find such tests.

@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import almanac.server.disk.ProofFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.FreePorts;
@@ -49,11 +50,13 @@ class FullStoreAdditionTest {
     }
 
     @Test
-    void newNodeRelievesOneThatRestartedWithNoRoomForItsShare() throws Exception {
+    void newNodeRelievesOneThatRebootedWithNoRoomForItsShare() throws Exception {
         cluster().kill("store-3");
         upload();
         ClusterConfig config = set("store_capacity_bytes", dataBytesOf("store-1"));
         cluster().down();
+        // With proof that it has lost nothing, it would be ready before peers that are slow to start.
+        ProofFolder.of("store-3", config.folderOf(config.node("store-3"))).forget();
         for (NodeConfig node : config.nodes()) {
             cluster().launch(node.id());
         }
