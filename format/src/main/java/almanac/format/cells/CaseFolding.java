@@ -1,5 +1,6 @@
 package almanac.format.cells;
 
+import almanac.format.bytes.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 
 /** Unicode's full case folding. The table is frozen, since a later Java that knew more letters would lose stored keys. */
 final class CaseFolding {
+    private static final long TOP_BITS = Words.ONES << 7;
     private static final Map<Integer, String> BEYOND_ASCII = load();
 
     /** The chars of a text that folding may change: also halves of a pair, and what stands for malformed bytes. */
@@ -31,13 +33,22 @@ final class CaseFolding {
     /** Folds the UTF-8 that has been written from a position on. */
     static void fold(Encoder text, int from) {
         byte[] bytes = text.array();
-        int all = 0;
-        for (int at = from; at < text.size(); at++) {
+        long all = 0;
+        int at = from;
+        for (; at + Long.BYTES <= text.size(); at += Long.BYTES) {
+            long word = Words.get(bytes, at);
+            all |= word;
+            // Each sum carries into a byte's top bit from that letter on.
+            long low = word & ~TOP_BITS;
+            long capitals = (low + (0x80 - 'A') * Words.ONES) & ~(low + (0x7F - 'Z') * Words.ONES) & ~word & TOP_BITS;
+            Words.set(bytes, at, word | capitals >>> 2);
+        }
+        for (; at < text.size(); at++) {
             byte next = bytes[at];
             all |= next;
             bytes[at] = next >= 'A' && next <= 'Z' ? (byte) (next | 0x20) : next;
         }
-        String letters = all < 0 ? new String(bytes, from, text.size() - from, UTF_8) : "";
+        String letters = (all & TOP_BITS) != 0 ? new String(bytes, from, text.size() - from, UTF_8) : "";
         if (mayChange(letters)) {
             StringBuilder folded = new StringBuilder();
             letters.codePoints().forEach(letter -> {

@@ -1,5 +1,6 @@
 package almanac.format.cells;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.format.bytes.Decoder;
@@ -17,7 +18,7 @@ public final class RowFilter {
     private final Schema schema;
     private final int[] columns;
     private final byte[][] values;
-    private final byte @Nullable [] folded;
+    private final @Nullable String folded;
     private final long[] spans;
     private final Encoder scratch = new Encoder();
 
@@ -28,7 +29,7 @@ public final class RowFilter {
         values = wheres.stream().map(where -> where.value().getBytes(UTF_8)).toArray(byte[][]::new);
         spans = new long[schema.columns().size()];
         byte[] text = contained == null ? null : contained.getBytes(UTF_8);
-        folded = text == null ? null : fold(text, Span.of(0, text.length)).toBytes();
+        folded = text == null ? null : fold(text, Span.of(0, text.length));
     }
 
     public boolean matches(byte[] key, byte[] cells) {
@@ -70,22 +71,18 @@ public final class RowFilter {
         return Arrays.equals(from, start, start + Span.length(span), values[where], 0, values[where].length);
     }
 
-    private boolean contains(byte[] keys, byte[] cells, byte[] text) {
+    private boolean contains(byte[] keys, byte[] cells, String text) {
         for (int column = 0; column < spans.length; column++) {
-            Encoder cell = fold(column == schema.keyIndex() ? keys : cells, spans[column]);
-            byte[] bytes = cell.array();
-            for (int at = 0; at + text.length <= cell.size(); at++) {
-                if (text.length == 0
-                        || (bytes[at] == text[0] && Arrays.equals(bytes, at, at + text.length, text, 0, text.length))) {
-                    return true;
-                }
+            if (fold(column == schema.keyIndex() ? keys : cells, spans[column]).contains(text)) {
+                return true;
             }
         }
         return false;
     }
 
-    private Encoder fold(byte[] bytes, long span) {
+    /** A char for each byte, since the JDK searches strings with vector instructions, and arrays not at all. */
+    private String fold(byte[] bytes, long span) {
         CaseFolding.fold(scratch.truncate(0).raw(bytes, Span.start(span), Span.length(span)), 0);
-        return scratch;
+        return new String(scratch.array(), 0, scratch.size(), ISO_8859_1);
     }
 }
