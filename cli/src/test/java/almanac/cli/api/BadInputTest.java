@@ -88,6 +88,15 @@ class BadInputTest extends ApiContract {
     }
 
     @Test
+    void overlongUrlIsRefusedThoughALargeBodyFollows() throws IOException {
+        byte[] body = new byte[20 << 20];
+        try (Wire wire = Wire.request(http, "POST /" + "a".repeat(17_000), "Content-Length: " + body.length)) {
+            wire.send(body).reply().fails(413, "too_large");
+            assertThat(wire.skipRest()).isZero();
+        }
+    }
+
+    @Test
     void evenBrokenHttpGetsAnErrorInTheUsualShape() throws IOException {
         try (Wire longLine = Wire.request(http, "GET /" + "a".repeat(17_000));
                 Wire badHeader = Wire.request(http, "GET /health", "Content-Length: many");

@@ -46,8 +46,10 @@ class CutFilesTest extends ApiContract {
 
     private final ServerSocket proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
 
-    /** Each once, though a builder that is short of room may have it sent again. */
     private final Set<String> parts = ConcurrentHashMap.newKeySet();
+
+    /** Beyond those that a builder turned away for lack of room. */
+    private final AtomicInteger partsSentAgain = new AtomicInteger();
 
     private final AtomicInteger wholeFiles = new AtomicInteger();
 
@@ -64,7 +66,7 @@ class CutFilesTest extends ApiContract {
         AtomicLong sentBytes = new AtomicLong();
         Csv file = Csv.of(Files.writeString(folder.resolve("prices.csv"), FILE)).reportingTo(sentBytes::set);
         UploadResult first = prices.replace(file, KEYED);
-        assertThat(parts).hasSize(4);
+        assertSent(4, 0);
         assertThat(sentBytes).hasValue(FILE.length());
         assertHasFile();
         prices.delete("k1");
@@ -78,7 +80,7 @@ class CutFilesTest extends ApiContract {
                         RefusedException.class,
                         refused -> assertThat(refused.code()).isEqualTo("idempotency_key_reused"));
         assertThat(prices.replace(file).json().required("repeat").asBoolean()).isTrue();
-        assertThat(parts).hasSize(4);
+        assertSent(4, 0);
     }
 
     @Test
@@ -94,7 +96,7 @@ class CutFilesTest extends ApiContract {
     void connectionThatIsCutCostsOnlyItsPart() {
         assertThat(behindProxy(part -> part == 3).replace(Csv.of(FILE)).version())
                 .isEqualTo(1);
-        assertThat(parts).hasSize(4);
+        assertSent(4, 1);
         assertThat(wholeFiles).hasValue(0);
         assertHasFile();
     }
@@ -107,7 +109,7 @@ class CutFilesTest extends ApiContract {
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining("Line " + (ROWS + 2));
         }
-        assertThat(parts).hasSize(8);
+        assertSent(8, 0);
     }
 
     @Test
@@ -126,7 +128,7 @@ class CutFilesTest extends ApiContract {
                             RefusedException.class,
                             refused -> assertThat(refused.code()).isEqualTo("conflict"));
         }
-        assertThat(parts).hasSize(4);
+        assertSent(4, 0);
     }
 
     @Test
@@ -137,7 +139,7 @@ class CutFilesTest extends ApiContract {
         prices.put("k5", Map.of("note", "edited"));
         UploadResult result = prices.replace(
                 Csv.of("\uFEFFPrices\r\n" + FILE.replace(",", ";").replace("\n", "\r\n")), begun);
-        assertThat(parts).hasSize(4);
+        assertSent(4, 0);
         assertThat(List.of(
                         result.rows(), result.json().at("/skipped_lines/count").asLong(0)))
                 .containsExactly((long) ROWS, 1L);
@@ -176,6 +178,11 @@ class CutFilesTest extends ApiContract {
         assertThat(rows()).hasSize(3);
     }
 
+    private void assertSent(int count, int again) {
+        assertThat(parts).hasSize(count);
+        assertThat(partsSentAgain).hasValueLessThanOrEqualTo(again);
+    }
+
     private void assertHasFile() {
         assertThat(rows().equals(FILE.lines().skip(1).sorted().toList()))
                 .as("the export is the file")
@@ -209,8 +216,13 @@ class CutFilesTest extends ApiContract {
                 String start = new String(buffer, 0, Math.min(length, 200), ISO_8859_1);
                 wholeFiles.addAndGet(start.contains("/replace HTTP") ? 1 : 0);
                 Matcher part = PART.matcher(start);
-                if (part.find() && parts.add(part.group(1)) && cutsPart.test(Integer.parseInt(part.group(2)))) {
+                boolean isPart = part.find();
+                if (isPart && !parts.add(part.group(1))) {
+                    partsSentAgain.incrementAndGet();
+                } else if (isPart && cutsPart.test(Integer.parseInt(part.group(2)))) {
                     return;
+                } else if (start.startsWith("HTTP/1.1 429 ")) {
+                    partsSentAgain.decrementAndGet();
                 }
             }
         } catch (IOException closed) {

@@ -308,7 +308,7 @@ final class Cases {
                 "cutFile",
                 "the start of a file",
                 SERVED,
-                (tenant, id) -> startOfFile(tenant, id, "k,v\n" + lines(200, at -> "k" + at + ",1")));
+                (tenant, id) -> startOfFile(tenant, id, "k,v\n" + lines(8000, at -> "k" + at + ",1")));
         add("cutFile", "a start of the largest rows", ANSWERED, (tenant, id) -> startOfFile(tenant, id, WIDE_FILE));
         add(
                 "isInHand",

@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import io.netty.channel.socket.DuplexChannel;
 import almanac.engine.admit.Budget;
 import almanac.server.net.IdleConnections;
 import almanac.server.net.PeerNetwork;
@@ -34,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Does two things for an HTTP/1 connection that Vert.x has no option for. It declines offers to upgrade to HTTP/2,
+ * Does for an HTTP/1 connection what Vert.x has no option for. It declines offers to upgrade to HTTP/2,
  * which java.net.http makes by default: Vert.x reads the body of such a request without back-pressure. And it closes a
  * connection whose client goes long without sending a whole request head, however its bytes trickle, or without reading
  * its reply. One that waits for the node stays open. It also tells the {@link Backlog} of pipelined requests.
@@ -55,6 +56,7 @@ final class Http1Guard extends ChannelDuplexHandler {
     private int unanswered;
     private boolean inBody;
     private boolean used;
+    private boolean isMalformed;
     private long unsentBytes;
 
     private Http1Guard(ChannelPipeline pipeline, long idleMillis, Budget budget) {
@@ -158,6 +160,7 @@ final class Http1Guard extends ChannelDuplexHandler {
         used = true;
         if (message instanceof HttpRequest request) {
             head = request;
+            isMalformed = request.decoderResult().isFailure();
             request.headers().remove(HttpHeaderNames.UPGRADE);
             if (unanswered++ > 0) {
                 waitingBytes.add(0L);
@@ -202,5 +205,15 @@ final class Http1Guard extends ChannelDuplexHandler {
         }
         used = true;
         context.write(message, promise);
+    }
+
+    /** To close with bytes unread would reset the connection, and lose the refusal. The decoder discards them, until the idle check. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        if (isMalformed && context.channel() instanceof DuplexChannel socket && !socket.isOutputShutdown()) {
+            socket.shutdownOutput(promise);
+        } else {
+            context.close(promise);
+        }
     }
 }
