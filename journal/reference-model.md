@@ -64,3 +64,11 @@ Each race is now a script, and each guard was deleted to see its script fail. Tw
 - `DraftPlacement.settings` and `giveHolders` require the same record in every swap that reads the settings. The script fails only without both.
 - The script for `Uploads.rememberedEnd` first passed without its guard. A stale answer from the feed made the builder's write overdue, which
   gives the same error code. It now holds the feed, and checks the message.
+
+## Rules, sources and added columns
+
+These first had only scripts and twins. `FeedHistoriesTest` now draws them too, with `max_removed_percent`, and the model judges each commit and refusal (`Gates`).
+Of the first 200 seeds, one failed: a committer that had not yet seen the table answered a new column with 500. `LaggingMirrorTest` has the script, which fails without the fix.
+The model knows neither typed rules nor rules under a rename. `RulesTest` has those.
+
+The auditor allowed ten runs beyond the 48 at which writes wait, and one story of 110 had eleven open uploads. It now counts the uploads that were open, allows a run for each, and no edit.

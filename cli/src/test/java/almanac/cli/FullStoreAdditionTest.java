@@ -1,6 +1,5 @@
 package almanac.cli;
 
-import almanac.server.disk.ProofFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.FreePorts;
@@ -10,6 +9,7 @@ import almanac.client.Csv;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.ProofFolder;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
 import java.nio.file.Files;

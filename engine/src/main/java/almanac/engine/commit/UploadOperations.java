@@ -226,7 +226,9 @@ final class UploadOperations {
     private Outcome rebaseAndReplace(Operation.CommitUpload commit) {
         Upload upload = commit.upload();
         Prepared work;
-        if (table.widenedAt() > commit.rebased().through()) {
+        // A committer that is new to the table may know only of a version before the one that the upload has met.
+        if (table.widenedAt() > commit.rebased().through()
+                || table.version() < commit.rebased().through()) {
             return new Outcome.Behind();
         }
         try {

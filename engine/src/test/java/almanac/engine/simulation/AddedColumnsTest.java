@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Columns that are added without a file. Each case is played on a keyed file and on row files. The model has no such write. */
+/** Columns that are added without a file. Each case is played on a keyed file and on row files. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class AddedColumnsTest {

@@ -41,6 +41,10 @@ final class Ask {
     final Intent intent;
     final Caller caller;
     final long madeMillis;
+
+    /** The table's policy when it was made, as a place in {@link Ledger#policies}. */
+    final int firstPolicy;
+
     final List<Opening> openings = new ArrayList<>();
 
     /** More than one only if it was sent again after its key had expired. */
@@ -52,6 +56,7 @@ final class Ask {
     Ask(Ledger ledger, Binding binding, Intent intent, String token, long madeMillis) {
         this.madeMillis = madeMillis;
         this.ledger = ledger;
+        this.firstPolicy = ledger.policies.size() - 1;
         this.binding = binding;
         this.intent = intent;
         this.caller = new Caller(token, binding.key).actingFor(token.hashCode() % 4 == 0 ? "for " + token : "");
@@ -86,9 +91,11 @@ final class Ask {
 
     /** Those of an upload or a restore. */
     UploadOptions options() {
-        return intent instanceof Intent.Restore restore
-                ? UploadOptions.ofRestore(restore.base(), restore.refuse())
-                : ((Intent.Replace) intent).options();
+        return switch (intent) {
+            case Intent.Restore restore -> UploadOptions.ofRestore(restore.base(), restore.refuse());
+            case Intent.AddColumn _ -> UploadOptions.ofRestore(null, false);
+            default -> ((Intent.Replace) intent).options();
+        };
     }
 
     RuleOptions rule() {

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Request;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
@@ -59,8 +60,8 @@ import java.util.stream.Stream;
  * ledger, and compares what is saved with the model. It also watches that no deletion takes a file that is still owed.
  */
 final class Auditor {
-    /** Writes wait beyond 48 runs. Each upload that is open then may still end, and each committer may have a batch. */
-    private static final int MAX_RUNS = 48 + 10;
+    /** Writes wait beyond so many runs. */
+    private static final int MAX_RUNS = 48;
 
     /** A snapshot that a pointer named, with every file that reading its rows takes. */
     record Saved(Ledger ledger, Table table, List<FileRef> files) {}
@@ -79,6 +80,7 @@ final class Auditor {
     /** The revision of each table's last purge. */
     private final Map<String, Long> purges = new HashMap<>();
 
+    private final Map<TableName, Long> spareRuns = new HashMap<>();
     private final MergedRuns mergedRuns;
     private boolean stopped;
 
@@ -163,8 +165,10 @@ final class Auditor {
             asks.get(upload.request().token()).attempts =
                     upload.progress().attempts().size();
         } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
-            ledger(TableName.parse(name)).settings =
+            Ledger ledger = ledger(TableName.parse(name));
+            ledger.settings =
                     Objects.requireNonNullElse(cluster.pointers.get(Placement.FAMILY, name), Placement.DEFAULT);
+            ledger.policies.add(ledger.settings.policy());
         } else if (change.key().startsWith(Erasure.FAMILY.prefix()) && change.value() != null) {
             long revision = cluster.pointers.get(Erasure.FAMILY, name).revision();
             if (!Objects.equals(purges.put(name, revision), revision)) {
@@ -186,7 +190,7 @@ final class Auditor {
         UploadOptions options = ask.options();
         if (options.base() != null) {
             assertThat(upload.base()).as("the base of %s", ask).isEqualTo(options.base());
-        } else if (binding.base == null || upload.resumable()) {
+        } else if (binding.base == null || upload.resumable() || ask.intent instanceof Intent.AddColumn) {
             assertThat(upload.base())
                     .as("the base of %s", ask)
                     .isEqualTo(ask.ledger.now().version());
@@ -269,15 +273,43 @@ final class Auditor {
         }
         Model model = ledger.now();
         assertThat(List.of(pointer.version(), pointer.exists())).isEqualTo(List.of(model.version(), model.exists()));
-        assertThat(Math.max(snapshot.edits().size(), snapshot.outcomes().size()))
-                .as(
-                        "%d runs of edits and %d of outcomes",
-                        snapshot.edits().size(), snapshot.outcomes().size())
-                .isLessThanOrEqualTo(MAX_RUNS);
+        if (before != null) {
+            checkRuns(ledger, before.table(), table);
+        }
         if (table.exists()) {
             model.checkSchema(table.schema());
+            assertThat(table.deliveries().source()).isEqualTo(ledger.sourceAt(ledger.lastStep()));
             checkRows(ledger, rowsOf(table, table.layers()));
         }
+    }
+
+    /** Past the limit no edit commits, and only drops and the ends of the uploads that were open may add a run. */
+    private void checkRuns(Ledger ledger, Table before, Table table) {
+        if (runsOf(before) <= MAX_RUNS) {
+            spareRuns.put(
+                    ledger.name,
+                    cluster.pointers.names(Upload.FAMILY).stream()
+                            .filter(id -> cluster.pointers
+                                    .get(Upload.FAMILY, id)
+                                    .table()
+                                    .equals(ledger.name))
+                            .count());
+            return;
+        }
+        assertThat(table.version() > before.version()
+                        && table.snapshot().commit().kind() == Commit.Kind.EDIT)
+                .as("an edit commits over %d runs", runsOf(before))
+                .isFalse();
+        if (before.exists() == table.exists() && runsOf(table) > runsOf(before)) {
+            assertThat(spareRuns.merge(ledger.name, -1L, Long::sum))
+                    .as("the uploads that were open beside %d runs, less those that have ended", runsOf(table))
+                    .isNotNegative();
+        }
+    }
+
+    private static int runsOf(Table table) {
+        return Math.max(
+                table.snapshot().edits().size(), table.snapshot().outcomes().size());
     }
 
     private Table tableAt(FileRef stored) {
@@ -363,7 +395,11 @@ final class Auditor {
         Model next;
         try {
             next = switch (ask.intent) {
+                case Batch batch
+                when new Gates(ledger.settings.policy()).refuse(batch, now) ->
+                    throw ErrorCode.RULE_VIOLATION.because("");
                 case Batch batch -> now.edit(snapshot.version(), batch.steps());
+                case Intent.AddColumn(String name) -> now.addColumn(name);
                 case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
                 case Intent.Drop _ -> now.exists() ? now.drop() : null;
                 case Intent.Replace replace
@@ -384,6 +420,10 @@ final class Auditor {
                                 (ask.isMerge() ? "merge" : ask.isUndo() ? "undo" : "replace") + " over uploads",
                                 1,
                                 Integer::sum);
+                    }
+                    if (now.version() > opened.get(commit.upload()).base()
+                            && saved.widenedAt() > opened.get(commit.upload()).base()) {
+                        met.merge("upload over a column", 1, Integer::sum);
                     }
                     met.merge("repeats", replaced.isRepeat ? 1 : 0, Integer::sum);
                     yield replaced.result();

@@ -77,13 +77,14 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
         columns.remove(DELETE_COLUMN);
         Map<String, Map<String, String>> rows = new TreeMap<>(table.file());
         merge.file()
-                .forEach((key, row) -> rows.compute(
-                        key,
-                        (_, _) -> Set.of("true", "1").contains(row.getOrDefault(DELETE_COLUMN, ""))
-                                ? null
-                                : Model.project(row, columns)));
+                .forEach(
+                        (key, row) -> rows.compute(key, (_, _) -> isRemoval(row) ? null : Model.project(row, columns)));
         boolean endsLines = table.sizeAsSent().rows() == 0 ? merge.endsLines() : table.endsLines();
         return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0, Map.of());
+    }
+
+    static boolean isRemoval(Map<String, String> row) {
+        return Set.of("true", "1").contains(row.getOrDefault(DELETE_COLUMN, ""));
     }
 
     /** The text in a few pieces, with a pause before each. If it is {@code cut}, the connection breaks on the way. */

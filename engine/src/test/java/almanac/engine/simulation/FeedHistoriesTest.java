@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ColumnRule;
+import almanac.engine.core.ColumnRules;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Role;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
@@ -16,12 +20,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Dense histories of a few keys on a calm cluster, in which merges, replaces, repeats, undos and edits overlap at every step of
- * their work. The {@link Auditor} checks each commit against the model, and this checks the replies and the held edits.
+ * Dense histories of a few keys on a calm cluster, in which merges, replaces, repeats, undos, edits, new columns and new rules overlap
+ * at every step of their work. The {@link Auditor} checks each commit against the model, and this checks the replies and the held edits.
  */
 class FeedHistoriesTest {
     private static final int KEYS = 4;
@@ -40,7 +45,15 @@ class FeedHistoriesTest {
         if (Seeds.areChosen()) {
             System.out.println("The feeds met " + met);
         } else {
-            assertThat(met).containsKeys("merge over uploads", "replace over uploads", "undo over uploads");
+            assertThat(met)
+                    .containsKeys(
+                            "merge over uploads",
+                            "replace over uploads",
+                            "undo over uploads",
+                            "upload over a column",
+                            "rule_violation",
+                            "source_changed",
+                            "too_many_removed");
         }
     }
 
@@ -93,8 +106,35 @@ class FeedHistoriesTest {
                             dice.chance(0.7)
                                     ? lastNewFile
                                     : uploads.get(uploads.size() - (int) dice.spread(uploads.size() + 1L)));
+                case 9 ->
+                    dice.<Runnable>oneOf(this::addColumn, this::setGates, this::edit)
+                            .run();
                 default -> edit();
             }
+        }
+
+        private void addColumn() {
+            Ask ask = scene.auditor.ask(scene.ledger, new Intent.AddColumn(dice.oneOf("c", "d", "e")));
+            unlessRefused(ask, () -> replies.committed(ask, scene.send(ask)));
+        }
+
+        private void setGates() {
+            ColumnRule rule = new ColumnRule(dice.chance(0.5), null, null, null, List.of("1", "2"), null);
+            ColumnRules rules = new ColumnRules(dice.chance(0.5) ? Map.of(dice.among(columns()), rule) : Map.of());
+            double twoKeys = 200.0 / (stillRows + KEYS + 1);
+            EditPolicy policy = new EditPolicy(null, null, null, dice.oneOf(100.0, twoKeys), rules, null);
+            Caller caller = new Caller("admin", "gates " + dice.below(1 << 30));
+            scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
+        }
+
+        private List<String> columns() {
+            return scene.ledger.now().exists() ? List.copyOf(scene.ledger.now().columns()) : List.of("a", "b");
+        }
+
+        private String cells(Map<String, String> row) {
+            return columns().stream()
+                    .map(column -> "," + row.getOrDefault(column, ""))
+                    .collect(Collectors.joining());
         }
 
         private void edit() {
@@ -109,7 +149,7 @@ class FeedHistoriesTest {
                     Edit.Op.CLEAR);
             String[] cells = switch (op) {
                 case PUT -> new String[] {"a=" + anyValue(), "b=" + anyValue()};
-                case PATCH -> new String[] {dice.oneOf("a=", "b=") + anyValue()};
+                case PATCH -> new String[] {dice.among(columns()) + "=" + anyValue()};
                 default -> new String[0];
             };
             Ask ask = scene.edit(TABLE, op, key, cells);
@@ -117,27 +157,29 @@ class FeedHistoriesTest {
         }
 
         private void replace(double change) {
-            List<String> lines = new ArrayList<>(List.of("id,a,b"));
-            IntStream.range(0, stillRows).forEach(row -> lines.add("still" + row + ("," + "x".repeat(20)).repeat(2)));
+            List<String> lines = new ArrayList<>(List.of("id," + String.join(",", columns())));
+            IntStream.range(0, stillRows)
+                    .forEach(row -> lines.add(
+                            "still".repeat(8) + row + ",1".repeat(columns().size())));
             for (int index = 0; index < KEYS; index++) {
                 Map<String, String> row = dice.chance(change)
                         ? anyRow("k" + index)
                         : scene.ledger.now().file().get("k" + index);
                 if (row != null) {
-                    lines.add("k" + index + "," + row.get("a") + "," + row.get("b"));
+                    lines.add("k" + index + cells(row));
                 }
             }
             upload(anyOptions(), lines);
         }
 
         private void merge() {
-            List<String> lines = new ArrayList<>(List.of("id,a,b,gone"));
+            List<String> lines = new ArrayList<>(List.of("id," + String.join(",", columns()) + ",gone"));
             IntStream.range(0, KEYS)
                     .filter(_ -> dice.chance(0.3))
                     .mapToObj(index -> "k" + index)
                     .forEach(key -> {
                         Map<String, String> row = anyRow(key);
-                        lines.add(key + (row == null ? ",,,1" : "," + row.get("a") + "," + row.get("b") + ",0"));
+                        lines.add(key + (row == null ? cells(Map.of()) + ",1" : cells(row) + ",0"));
                     });
             upload(anyOptions() + "&mode=merge&delete_column=gone", lines);
         }
@@ -169,12 +211,15 @@ class FeedHistoriesTest {
                 write.run();
             } catch (AlmanacException e) {
                 replies.checkJustified(ask, e.code());
+                scene.auditor.met.merge(e.code().code(), 1, Integer::sum);
             }
         }
 
         private String anyOptions() {
             long recent = Math.max(0, scene.ledger.now().version() - dice.below(6));
             return "allow_empty=true"
+                    + (dice.chance(0.3) ? "&source=" + dice.oneOf("s", "t") : "")
+                    + (dice.chance(0.1) && !uploads.isEmpty() ? "&if_source=" + dice.oneOf("s", "t") : "")
                     + (dice.chance(0.75)
                             ? ""
                             : dice.oneOf(
@@ -185,7 +230,9 @@ class FeedHistoriesTest {
         private Map<String, String> anyRow(String key) {
             return dice.chance(0.5)
                     ? scene.ledger.now().rows().get(key)
-                    : dice.chance(0.2) ? null : Map.of("a", anyValue(), "b", anyValue());
+                    : dice.chance(0.2)
+                            ? null
+                            : columns().stream().collect(Collectors.toMap(column -> column, _ -> anyValue()));
         }
 
         private String anyValue() {

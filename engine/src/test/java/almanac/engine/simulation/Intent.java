@@ -4,7 +4,9 @@ import almanac.engine.protocol.UploadOptions;
 import java.util.List;
 
 /** What a client's write asks for. */
-sealed interface Intent permits Batch, Intent.Create, Intent.Drop, Intent.Replace, Intent.Restore {
+sealed interface Intent permits Batch, Intent.AddColumn, Intent.Create, Intent.Drop, Intent.Replace, Intent.Restore {
+    record AddColumn(String name) implements Intent {}
+
     record Create(Model shape) implements Intent {}
 
     record Drop() implements Intent {}

@@ -11,6 +11,7 @@ import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.protocol.Upload;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,28 @@ class LaggingMirrorTest {
             scene.outside.sleep(300);
             feed.release();
             assertThat(scene.outside.await(changed).copies()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void columnIsAddedByACommitterThatHadNotSeenTheTable() {
+        Scene.small(scene -> {
+            scene.outside.sleep(1000);
+            Machine first = scene.committer();
+            Network.Hold feed = scene.network.holdReplies(starting("feed")
+                    .and(message -> message.from().startsWith("commit")
+                            && !message.from().equals(first.member.id())));
+            scene.replace("", file(1, "1"));
+            Network.Hold commit = scene.network.holdRequests(starting("Write")
+                    .and(_ -> !scene.cluster.pointers.names(Upload.FAMILY).isEmpty()));
+            CompletableFuture<Long> added = scene.start(scene.auditor.ask(scene.ledger, new Intent.AddColumn("c")));
+            scene.cluster.within(1000, "the commit is on its way", () -> commit.count() > 0);
+            first.crash();
+            commit.release();
+            scene.outside.sleep(300);
+            feed.release();
+
+            assertThat(scene.outside.await(added)).isEqualTo(2);
         });
     }
 

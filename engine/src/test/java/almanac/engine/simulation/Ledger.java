@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.protocol.Edit;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The one history of a table, as the model has it. */
@@ -49,6 +51,9 @@ final class Ledger {
 
     /** As the pointer store has them. */
     Placement settings = Placement.DEFAULT;
+
+    /** Each policy that the table has had, the present one last. */
+    final List<EditPolicy> policies = new ArrayList<>(List.of(EditPolicy.UNSET));
 
     /** The last version at which the columns, their order or their spelling changed. */
     long columnsChangedAt;
@@ -223,7 +228,15 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
-        Model sent = incoming;
+        Gates gates = new Gates(opening.policy());
+        if (ask.intent instanceof Intent.Replace file && gates.refuse(file)) {
+            verdict.must().add(ErrorCode.RULE_VIOLATION);
+        }
+        if (ask.rule().ifSource() != null && !ask.rule().ifSource().equals(sourceAt(step))) {
+            verdict.must().add(ErrorCode.SOURCE_CHANGED);
+        }
+        boolean keepsColumns = ask.isUndo() || ask.intent instanceof Intent.Replace;
+        Model sent = keepsColumns ? incoming.widened(addedAfter(base, table)) : incoming;
         long merges = ask.isMerge() || meanwhile.hasRivalOf(ask) ? 0 : meanwhile.merges();
         if (merges > 0 && !table.hasShapeOf(sent)) {
             verdict.must().add(ErrorCode.CONFLICT);
@@ -250,10 +263,34 @@ final class Ledger {
                 && (isAsSent ? sent : replaced.result()).sizeAsSent().isTooSmallAfter(previous.sizeAsSent())) {
             verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
+        if (ask.intent instanceof Intent.Replace
+                && !Boolean.TRUE.equals(ask.rule().allowShrink())
+                && gates.refuseRemovals(previous, isAsSent ? sent : incoming)) {
+            verdict.must().add(ErrorCode.TOO_MANY_REMOVED);
+        }
         if (replaced.meeting.mayConflict()) {
             (replaced.meeting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
         return new Verdict(verdict.must(), verdict.may(), replaced);
+    }
+
+    /** The tag of the last upload that gave one. */
+    String sourceAt(int step) {
+        return steps.subList(0, step + 1).reversed().stream()
+                .filter(each -> each.replaced() != null && each.replaced().source != null)
+                .map(each -> each.replaced().source)
+                .findFirst()
+                .orElse("");
+    }
+
+    /** The columns that came without a file, between a version and a later table. */
+    private Set<String> addedAfter(long base, Model table) {
+        return LongStream.rangeClosed(base + 1, table.version())
+                .filter(version -> stepOf(version).kind() == Commit.Kind.COLUMNS)
+                .boxed()
+                .flatMap(version -> at(version).columns().stream()
+                        .filter(column -> !at(version - 1).columns().contains(column)))
+                .collect(Collectors.toSet());
     }
 
     /** A merge counts as opened at a purge that it has outlasted, unless it would then end more edits. */
@@ -357,6 +394,7 @@ final class Ledger {
                     parts.getFirst().header().stream().map(Schema::fold).collect(Collectors.toCollection(TreeSet::new));
             header.remove(key);
             header.remove(Csv.DELETE_COLUMN);
+            header.addAll(addedAfter(base, table));
             if (!key.equals(table.key())) {
                 verdict.must().add(ErrorCode.CONFLICT);
             }

@@ -46,7 +46,7 @@ record Meanwhile(List<Ledger.Step> steps) {
             erased.keySet().removeIf(merge.named);
             merge.incoming.file().forEach((key, row) -> {
                 if (merge.named.test(key)) {
-                    file.put(key, Edited.not(row).renamed(renames).row());
+                    file.put(key, Model.project(Edited.not(row).renamed(renames).row(), incoming.columns()));
                 }
             });
         });

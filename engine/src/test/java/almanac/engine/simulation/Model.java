@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * A table at one moment, as plain maps. Column names are in lower case, and rows leave out the key column.
@@ -105,6 +106,43 @@ record Model(
         Map<String, Edited> nextEdited = new TreeMap<>(edited);
         nextEdited.replaceAll((_, held) -> held.renamed(names));
         return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt, erased);
+    }
+
+    /** Throws the refusal if there is no table, or it has the column. */
+    Model addColumn(String name) {
+        if (!exists() || name.equals(key) || columns.contains(name)) {
+            throw (exists() ? ErrorCode.CONFLICT : ErrorCode.TABLE_NOT_FOUND).because("");
+        }
+        Model wide = widened(Set.of(name));
+        return new Model(
+                version + 1, key, wide.columns, wide.rows, wide.file, endsLines, wide.edited, replacedAt, wide.erased);
+    }
+
+    /** With empty cells in those of the columns that it lacks. */
+    Model widened(Set<String> added) {
+        if (columns.containsAll(added)) {
+            return this;
+        }
+        Set<String> all = new TreeSet<>(columns);
+        all.addAll(added);
+        UnaryOperator<Map<String, Map<String, String>>> wide = narrow -> {
+            Map<String, Map<String, String>> next = new TreeMap<>(narrow);
+            next.replaceAll((_, row) -> project(row, all));
+            return next;
+        };
+        Map<String, Edited> edits = new TreeMap<>(edited);
+        edits.replaceAll((_, was) -> new Edited(
+                project(was.row(), all), was.places(), was.met(), was.deletion(), was.editedAt(), was.replacedAt()));
+        return new Model(
+                version,
+                key,
+                all,
+                wide.apply(rows),
+                wide.apply(file),
+                endsLines,
+                edits,
+                replacedAt,
+                wide.apply(erased));
     }
 
     Model with(Map<String, Edited> edits) {

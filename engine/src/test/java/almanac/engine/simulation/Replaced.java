@@ -21,6 +21,10 @@ final class Replaced {
     final Meeting meeting;
 
     final boolean isMerge;
+
+    /** The tag that it gives the table, or null. */
+    final String source;
+
     final Model before;
     final Model incoming;
 
@@ -43,6 +47,7 @@ final class Replaced {
     /** @param before with its columns renamed */
     Replaced(Ask ask, Model before, Model incoming, Sizes sizes, long base, Incoming.Way way) {
         this.isMerge = ask.isMerge();
+        this.source = ask.rule().source();
         this.sizes = sizes;
         this.renames = ask.renames();
         this.before = before;

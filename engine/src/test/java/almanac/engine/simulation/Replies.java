@@ -16,6 +16,9 @@ final class Replies {
     /** An upload that so many builders have failed to finish is given up. */
     private static final int MAX_ATTEMPTS = 4;
 
+    /** A column is given up once so many uploads in a row have got in before it. */
+    private static final int TRIES_TO_ADD = 4;
+
     private final Auditor auditor;
 
     Replies(Auditor auditor) {
@@ -87,7 +90,16 @@ final class Replies {
         return switch (ask.intent) {
             case Batch batch ->
                 states(ask).anyMatch(table -> refusalOf(table, batch) == code)
-                        || (code == ErrorCode.ROW_CHANGED && hasEtagOfOtherColumns(ask.ledger, batch));
+                        || (code == ErrorCode.ROW_CHANGED && hasEtagOfOtherColumns(ask.ledger, batch))
+                        || (code == ErrorCode.RULE_VIOLATION
+                                && ask.ledger.policies.stream()
+                                        .skip(ask.firstPolicy)
+                                        .anyMatch(policy ->
+                                                states(ask).anyMatch(table -> new Gates(policy).refuse(batch, table))));
+            case Intent.AddColumn(String name) ->
+                code == ErrorCode.CONFLICT
+                        && (states(ask).anyMatch(table -> table.columns().contains(name))
+                                || ask.openings.size() >= TRIES_TO_ADD);
             case Intent.Create(Model shape) ->
                 code == ErrorCode.TABLE_EXISTS
                         && states(ask).anyMatch(table -> table.exists() && !table.hasShapeOf(shape));

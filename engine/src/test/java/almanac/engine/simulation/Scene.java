@@ -176,6 +176,8 @@ final class Scene {
         return front.serve(engine -> switch (ask.intent) {
             case Batch batch ->
                 edit(engine, ask.table(), ask.caller, batch.edits()).version();
+            case Intent.AddColumn(String name) ->
+                engine.builder().uploads().addColumns(ask.table(), ask.caller, List.of(name));
             case Intent.Drop _ -> engine.tables().drop(ask.table(), ask.caller);
             case Intent.Create(Model shape) ->
                 engine.tables()

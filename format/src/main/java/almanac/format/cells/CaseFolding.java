@@ -1,11 +1,11 @@
 package almanac.format.cells;
 
-import almanac.format.bytes.Words;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Words;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

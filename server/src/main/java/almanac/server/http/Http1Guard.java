@@ -1,6 +1,5 @@
 package almanac.server.http;
 
-import io.netty.channel.socket.DuplexChannel;
 import almanac.engine.admit.Budget;
 import almanac.server.net.IdleConnections;
 import almanac.server.net.PeerNetwork;
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;

@@ -1,0 +1,42 @@
+package almanac.engine.simulation;
+
+import almanac.engine.core.ColumnRule;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.protocol.Edit;
+import java.util.Map;
+
+/** What a table's rules and {@code max_removed_percent} hold back, by the contract. It knows no types, and no renamed columns. */
+record Gates(EditPolicy policy) {
+    boolean refuse(Batch batch, Model table) {
+        return batch.edits().stream()
+                .anyMatch(edit ->
+                        refuse(edit.op() == Edit.Op.PUT ? Model.project(edit.row(), table.columns()) : edit.row()));
+    }
+
+    boolean refuse(Intent.Replace file) {
+        return file.parts().stream()
+                .flatMap(part -> part.rows().stream())
+                .anyMatch(row -> !Csv.isRemoval(row) && refuse(row));
+    }
+
+    boolean refuseRemovals(Model previous, Model next) {
+        long removed = previous.file().keySet().stream()
+                .filter(key -> !next.file().containsKey(key))
+                .count();
+        return policy.maxRemovedPercent() != null
+                && 100 * removed > policy.maxRemovedPercent() * previous.file().size();
+    }
+
+    private boolean refuse(Map<String, String> cells) {
+        return policy.effectiveRules().byColumn().entrySet().stream()
+                .anyMatch(
+                        rule -> cells.containsKey(rule.getKey()) && !passes(cells.get(rule.getKey()), rule.getValue()));
+    }
+
+    private static boolean passes(String cell, ColumnRule rule) {
+        return cell.isEmpty()
+                ? !rule.required()
+                : (rule.oneOf() == null || rule.oneOf().contains(cell))
+                        && (rule.maxLength() == null || cell.length() <= rule.maxLength());
+    }
+}
