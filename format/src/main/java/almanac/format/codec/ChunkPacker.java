@@ -70,6 +70,15 @@ public final class ChunkPacker {
         int[] starts = batch.starts;
         int[] lengths = batch.lengths;
         byte[] chosen = order.reach(batch.chunk.rows());
+        int even = batch.isEven() ? batch.lengthBits : 0;
+        if (even > 0 && even <= KeyHash.MAX_SHORT_BYTES) {
+            for (int row = 0, count = batch.rows, first = batch.firstRow; row < count; row++) {
+                int start = starts[row];
+                chosen[first + row] = (byte)
+                        Stripes.of(hash.ofShort(Words.get(text, start), Words.get(text, start + Long.BYTES), even));
+            }
+            return;
+        }
         for (int row = 0, count = batch.rows, first = batch.firstRow; row < count; row++) {
             int start = starts[row];
             int length = lengths[row];

@@ -70,7 +70,7 @@ final class Pattern implements Form {
         codeLengths(batch.lengths, batch.codes, batch.rows);
         int offset = 0;
         for (Word word = first; word != null; word = word.next(), offset += Long.BYTES) {
-            gather(batch, offset, word.constant());
+            batch.gather(offset, word.constant(), batch.values);
             if (word.hexadecimal() != 0) {
                 lowerLetters(batch.values, batch.codes, batch.rows, word.hexadecimal(), letterGap);
             }
@@ -186,26 +186,6 @@ final class Pattern implements Form {
             int above = lengths[row] - least;
             int code = (above + 1) & ~((above | (most - lengths[row])) >> 31);
             codes[row] = code;
-        }
-    }
-
-    /** Reads a word of each cell, filled up with bytes that fit. */
-    private void gather(Batch batch, int offset, long filler) {
-        byte[] text = batch.chunk.text();
-        int[] starts = batch.starts;
-        int[] lengths = batch.lengths;
-        long[] values = batch.values;
-        int rows = batch.rows;
-        if (shortest == longest || shortest >= offset + Long.BYTES) {
-            long kept = Words.firstBytes(shortest - offset);
-            for (int row = 0; row < rows; row++) {
-                values[row] = ((Words.get(text, starts[row] + offset) ^ filler) & kept) ^ filler;
-            }
-        } else {
-            for (int row = 0; row < rows; row++) {
-                long kept = Words.firstBytes(lengths[row] - offset);
-                values[row] = ((Words.get(text, starts[row] + offset) ^ filler) & kept) ^ filler;
-            }
         }
     }
 

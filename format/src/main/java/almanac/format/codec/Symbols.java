@@ -95,39 +95,41 @@ final class Symbols {
         }));
     }
 
-    /** Of a long symbol, by its first three bytes. A matcher finds only one in each slot, so a learner offers no second. */
+    /**
+     * Of a long symbol, by its first three bytes. A matcher finds only one in each slot, so a learner offers no second. Words that
+     * differ only in their lowest 12 bits have different slots.
+     */
     static int slot(long word) {
-        return (int) word * (0x9e3779b1 << 8) >>> -SLOT_BITS;
+        return (int) word * (0x9e3001 << 8) >>> -SLOT_BITS;
     }
 
     /**
-     * Turns text into codes. A step has no branch, since none could be predicted, but must wait for the step before it. So
-     * several stretches of the text are coded side by side.
+     * Finds the symbol with which a text goes on. It has no branch, since none could be predicted. A <em>match</em> is a code above
+     * four bits of length.
      */
     static final class Matcher {
-        static final int STRETCHES = 8;
+        private static final int SLOTS = 1 << SLOT_BITS;
 
-        private static final int LONGS_PER_CODE = 4;
+        private static final int CODES = ESCAPE + 1;
 
-        /** For each two bytes, the code of both or else of the first. Then for each slot, that of its long symbol. */
-        private final byte[] codes = new byte[PAIRS + (1 << SLOT_BITS)];
+        /** For each two bytes, the code of both or else of the first. */
+        final byte[] pairs = new byte[PAIRS];
 
-        /** For each code its word, the mask of that, and what it adds to a cursor. */
-        private final long[] table = new long[LONGS_PER_CODE * (ESCAPE + 1)];
+        /** Each slot's long symbol, with its match in place of the bits that the slot vouches for. Then each code's match. */
+        final long[] table = new long[SLOTS + CODES];
 
         private Matcher(Symbols symbols) {
-            Arrays.fill(codes, (byte) ESCAPE);
-            table[LONGS_PER_CODE * ESCAPE + 2] = cursor(1);
+            Arrays.fill(pairs, (byte) ESCAPE);
+            Arrays.fill(table, ESCAPE << 4 | 1);
             for (int code = symbols.words.length - 1; code >= 0; code--) {
                 Symbol symbol = symbols.symbol(code);
-                table[LONGS_PER_CODE * code] = symbol.word();
-                table[LONGS_PER_CODE * code + 1] = Words.firstBytes(symbol.length());
-                table[LONGS_PER_CODE * code + 2] = 1L << 32 | symbol.length();
+                int match = code << 4 | symbol.length();
+                table[SLOTS + code] = match;
                 if (symbol.isLong()) {
-                    codes[PAIRS + slot(symbol.word())] = (byte) code;
+                    table[slot(symbol.word())] = (symbol.word() & -SLOTS) | match;
                 } else {
                     for (int pair = (int) symbol.word(); pair < PAIRS; pair += 1 << (Byte.SIZE * symbol.length())) {
-                        codes[pair] = (byte) code;
+                        pairs[pair] = (byte) code;
                     }
                 }
             }
@@ -135,61 +137,24 @@ final class Symbols {
 
         /** That of the longest symbol with which a word starts. */
         int code(long word) {
-            return code(codes, table, word);
+            return codeOf(match(pairs, table, word));
         }
 
-        /**
-         * Codes the stretches between some bounds, each of which ends with a separator. {@code out} has twice the text's
-         * room from {@code first} on. For each offset at which a symbol starts, {@code offsets} is told where its code is.
-         */
-        void pack(byte[] text, int[] bounds, byte[] out, int first, int[] offsets) {
-            long[] cursors = new long[STRETCHES];
-            Arrays.setAll(cursors, stretch -> cursor(bounds[stretch]) + ((long) first << 32));
-            for (int steps = safeSteps(cursors, bounds); steps > 0; steps = safeSteps(cursors, bounds)) {
-                stepAll(text, cursors, steps, out, offsets);
-            }
-            for (int stretch = 0; stretch < STRETCHES; stretch++) {
-                for (long cursor = cursors[stretch]; (int) cursor < bounds[stretch + 1]; ) {
-                    cursor = step(codes, table, text, cursor, out, offsets);
-                }
-            }
+        static int match(byte[] pairs, long[] table, long word) {
+            long entry = table[slot(word)];
+            int longer = (int) entry & (SLOTS - 1);
+            // Modulo 64, that shift is 64 less the symbol's bits.
+            long differs = ((word ^ entry) & -SLOTS) << (longer * 56);
+            return Math.min(
+                    Long.bitCount(differs) << SLOT_BITS | longer, (int) table[SLOTS + (pairs[(char) word] & 0xff)]);
         }
 
-        private static int safeSteps(long[] cursors, int[] bounds) {
-            int least = Integer.MAX_VALUE;
-            for (int stretch = 0; stretch < STRETCHES; stretch++) {
-                least = Math.min(least, bounds[stretch + 1] - (int) cursors[stretch]);
-            }
-            return Math.ceilDiv(least, Long.BYTES);
+        static int codeOf(int match) {
+            return match >> 4;
         }
 
-        private void stepAll(byte[] text, long[] cursors, int steps, byte[] out, int[] offsets) {
-            byte[] codes = this.codes;
-            long[] table = this.table;
-            for (int turn = 0; turn < STRETCHES * steps; turn++) {
-                int stretch = turn & (STRETCHES - 1);
-                cursors[stretch] = step(codes, table, text, cursors[stretch], out, offsets);
-            }
-        }
-
-        private static long step(byte[] codes, long[] table, byte[] text, long cursor, byte[] out, int[] offsets) {
-            long word = Words.get(text, (int) cursor);
-            int code = code(codes, table, word);
-            int at = (int) (cursor >>> 32);
-            offsets[(int) cursor] = at;
-            Words.setShort(out, at, (short) (code | word << 8));
-            return cursor + table[LONGS_PER_CODE * code + 2];
-        }
-
-        private static int code(byte[] codes, long[] table, long word) {
-            int longer = codes[PAIRS + slot(word)] & 0xff;
-            long differs = (word & table[LONGS_PER_CODE * longer + 1]) ^ table[LONGS_PER_CODE * longer];
-            return Math.min(Long.bitCount(differs) << 8 | longer, codes[(char) word] & 0xff);
-        }
-
-        /** An offset in the text, and above it one in the codes. */
-        private static long cursor(int offset) {
-            return (2L * offset) << 32 | offset;
+        static int lengthOf(int match) {
+            return match & 15;
         }
     }
 }

@@ -2,7 +2,6 @@ package almanac.format.codec;
 
 import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Encoder;
-import almanac.format.codec.Symbols.Matcher;
 import java.util.Arrays;
 
 /** The tails of a batch's rows, which are packed by column and then written by row. One thread at a time. */
@@ -15,15 +14,10 @@ final class Tails {
     /** The rows whose cell of the column in hand goes to the tail. */
     private final int[] misfits = new int[Batch.MAX_ROWS];
 
-    /** Those cells, each with a separator after it. */
-    private final Buffer text = new Buffer(0);
-
-    private final int[] starts = new int[Batch.MAX_ROWS + 1];
-    private final int[] bounds = new int[Matcher.STRETCHES + 1];
+    private final TextCoder coder = new TextCoder();
     private final Buffer codes = new Buffer(0);
-    private int[] offsets = new int[0];
 
-    /** For each cell: its row, the number before it, and where it starts and ends in the codes or the chunk. */
+    /** For each cell: its row, the number before it, and its start and length in the codes or the chunk. */
     private int[] cells = new int[INTS_PER_CELL * Batch.MAX_ROWS];
 
     private int cellsEnd;
@@ -40,42 +34,39 @@ final class Tails {
 
     /** Takes the cells of the column in hand whose code is 0, and returns their packed bytes. */
     int add(Batch batch, Symbols symbols) {
-        int count = hasZero(batch.codes, batch.rows) ? listMisfits(batch.codes, batch.rows) : 0;
+        if (!hasZero(batch.codes, batch.rows)) {
+            return 0;
+        }
+        int count = listMisfits(batch.codes, batch.rows);
         if (cellsEnd + INTS_PER_CELL * count > cells.length) {
             cells = Arrays.copyOf(cells, 2 * cells.length);
         }
-        boolean isCoded = count > 0 && !symbols.isEmpty();
-        if (isCoded) {
-            gather(batch, count);
-            code(symbols.matcher(), count);
+        if (!symbols.isEmpty()) {
+            coder.code(batch, misfits, count, symbols.matcher(), codes);
         }
-        int all = 0;
-        for (int cell = 0; cell < count; cell++) {
-            int row = misfits[cell];
-            int length = batch.lengths[row];
-            batch.heads[0][row] |= 1;
-            all += isCoded && offsets[starts[cell] + length] - offsets[starts[cell]] <= length
-                    ? note(row, 2 * length + 1, offsets[starts[cell]], offsets[starts[cell] + length])
-                    : note(row, 2 * length, batch.starts[row], batch.starts[row] + length);
-        }
-        return all;
+        return note(batch, count, !symbols.isEmpty());
     }
 
     /** Writes each row's tail after its head. This uses up {@code rowStarts}. */
     void write(Batch batch, int[] rowStarts, int headBytes, byte[] out) {
-        for (int row = 0; row < batch.rows; row++) {
+        int[] bytes = this.bytes;
+        for (int row = 0, rows = batch.rows; row < rows; row++) {
             if (bytes[row] > 0) {
+                out[rowStarts[row]] |= 1;
                 rowStarts[row] = Encoder.putNumber(out, rowStarts[row] + headBytes, bytes[row]);
             }
         }
-        byte[] plain = batch.chunk.text();
-        for (int cell = 0; cell < cellsEnd; cell += INTS_PER_CELL) {
+        writeCells(cells, cellsEnd, batch.chunk.text(), codes.bytes, rowStarts, out);
+    }
+
+    private static void writeCells(int[] cells, int end, byte[] plain, byte[] coded, int[] rowStarts, byte[] out) {
+        for (int cell = 0; cell < end; cell += INTS_PER_CELL) {
             int row = cells[cell];
             int number = cells[cell + 1];
-            int length = cells[cell + 3] - cells[cell + 2];
+            int length = cells[cell + 3];
             int start = Encoder.putNumber(out, rowStarts[row], number);
-            System.arraycopy((number & 1) == 0 ? plain : codes.bytes, cells[cell + 2], out, start, length);
             rowStarts[row] = start + length;
+            System.arraycopy((number & 1) == 0 ? plain : coded, cells[cell + 2], out, start, length);
         }
     }
 
@@ -97,36 +88,36 @@ final class Tails {
         return count;
     }
 
-    private void gather(Batch batch, int count) {
+    /** Lists the misfits among the cells, as codes unless those are longer, and returns their packed bytes. */
+    private int note(Batch batch, int count, boolean isCoded) {
+        int[] cells = this.cells;
+        int[] misfits = this.misfits;
+        int[] bytes = this.bytes;
+        int[] lengths = batch.lengths;
+        int[] codeStarts = coder.codeStarts;
+        int[] codeEnds = coder.codeEnds;
+        int first = cellsEnd;
+        int all = 0;
         for (int cell = 0; cell < count; cell++) {
-            starts[cell + 1] = starts[cell] + batch.lengths[misfits[cell]] + 1;
+            int row = misfits[cell];
+            int number = 2 * lengths[row] + 1;
+            int from = codeStarts[cell];
+            int length = codeEnds[cell] - from;
+            if (!isCoded || length > lengths[row]) {
+                number--;
+                from = batch.starts[row];
+                length = lengths[row];
+            }
+            int at = first + INTS_PER_CELL * cell;
+            cells[at] = row;
+            cells[at + 1] = number;
+            cells[at + 2] = from;
+            cells[at + 3] = length;
+            int packed = Batch.numberBytes(number) + length;
+            bytes[row] += packed;
+            all += packed;
         }
-        byte[] plain = batch.chunk.text();
-        byte[] all = text.reach(starts[count]);
-        for (int cell = 0; cell < count; cell++) {
-            System.arraycopy(plain, batch.starts[misfits[cell]], all, starts[cell], batch.lengths[misfits[cell]]);
-            all[starts[cell + 1] - 1] = Symbols.SEPARATOR;
-        }
-    }
-
-    private void code(Matcher matcher, int count) {
-        if (offsets.length < starts[count]) {
-            offsets = new int[text.bytes.length];
-        }
-        Arrays.setAll(bounds, stretch -> starts[count * stretch / Matcher.STRETCHES]);
-        int first = codes.size;
-        codes.size += 2 * starts[count];
-        matcher.pack(text.bytes, bounds, codes.reach(codes.size), first, offsets);
-    }
-
-    private int note(int row, int number, int from, int to) {
-        cells[cellsEnd] = row;
-        cells[cellsEnd + 1] = number;
-        cells[cellsEnd + 2] = from;
-        cells[cellsEnd + 3] = to;
-        cellsEnd += INTS_PER_CELL;
-        int packed = Encoder.numberBytes(number) + to - from;
-        bytes[row] += packed;
-        return packed;
+        cellsEnd += INTS_PER_CELL * count;
+        return all;
     }
 }

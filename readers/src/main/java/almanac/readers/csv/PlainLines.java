@@ -2,44 +2,76 @@ package almanac.readers.csv;
 
 import almanac.engine.core.Limits;
 import almanac.format.codec.ChunkBuffer;
+import java.util.stream.IntStream;
 
 /**
- * The quick way for most lines of most files: those without quotes, whose key is stored as it is written. It only notes where
- * their cells are. It stops at any other line, and leaves all judgement to {@link RowReader}.
+ * The quick way for most lines of most files: those that are one whole row, whose key is stored as it is written. It notes where
+ * their cells are. It stops at any other line, which it leaves unchanged, and leaves all judgement to {@link RowReader}.
  */
 final class PlainLines {
-    private static final int STEP_BYTES = Long.SIZE;
-    private static final int FIELDS_AT_ONCE = 4096;
-
     private final byte[] text;
-    private final int lastStep;
+    private final Stops stops;
     private final byte separator;
     private final ReportLines report;
 
     /** For each of the file's columns, where its field is among a row's bounds. */
     private final int[] places;
 
+    private final boolean isInOrder;
+
+    /** Where the key is among a line's bounds, counted from their end. */
+    private final int keyPlace;
+
+    /** By a line's first byte, the length up to which it needs no closer look. */
+    private final short[] surelyOrdinary = new short[256];
+
+    /** Where the cells that hold quotes are among the bounds that were last split. */
+    private final int[] escaped;
+
+    /** Where in the window those cells' quotes are, but for the opening ones. */
+    private final char[] quotes;
+
+    private int quoteCount;
+    private int escapedCells;
     private int position;
 
     /** @param validEnd up to here the text is known to be UTF-8 */
     PlainLines(byte[] text, int validEnd, Header header, Places columns) {
         this.text = text;
-        this.lastStep = validEnd - STEP_BYTES - 1;
         this.separator = header.separator();
         this.report = header.reportLines();
+        // The LF after a CR may lie beyond the window.
+        stops = new Stops(text, validEnd - 1, separator);
         places = new int[header.names().size()];
         for (int cell = 0; cell < columns.cells().length; cell++) {
             places[columns.cells()[cell]] = 2 * (cell + 1);
         }
+        isInOrder = IntStream.range(0, places.length).allMatch(column -> places[column] == 2 * column);
+        keyPlace = 2 * (columns.key()[0] - places.length);
+        for (int first = 0; first < surelyOrdinary.length; first++) {
+            boolean startsKey = columns.key()[0] == 0 && first > ' ' && first != '"' && first != separator;
+            surelyOrdinary[first] = (short) (startsKey && !report.mayStartWith((byte) first) ? Limits.KEY_BYTES : -1);
+        }
+        quotes = new char[stops.windowBytes()];
+        escaped = new int[stops.windowBytes() / 4 + 1];
     }
 
     /** Adds some of the plain lines that start at {@code from}, and returns how many. */
     int add(int from, ChunkBuffer rows) {
         position = from;
-        int most = Math.ceilDiv(FIELDS_AT_ONCE, places.length);
-        int lines = from > lastStep || text[from] == '"'
-                ? 0
-                : scan(rows.reserve(most * places.length), rows.boundsEnd(), most);
+        if (!stops.reach(from)) {
+            return 0;
+        }
+        int[] bounds = rows.reserve(stops.windowBytes());
+        int first = rows.boundsEnd();
+        escapedCells = 0;
+        quoteCount = 0;
+        int end = split(bounds, first) - 2 * places.length;
+        int lines = (end - first) / (2 * places.length);
+        unescape(bounds, end);
+        if (!isInOrder) {
+            reorder(bounds, first, end);
+        }
         rows.addInPlace(text, lines, places.length);
         return lines;
     }
@@ -49,61 +81,130 @@ final class PlainLines {
         return position;
     }
 
-    private int scan(int[] bounds, int row, int most) {
+    /** Notes the bounds in the file's order, and returns where those of the first line that it didn't take would end. */
+    private int split(int[] bounds, int field) {
         byte[] text = this.text;
-        int[] places = this.places;
-        byte separator = this.separator;
         int start = position;
-        int step = start - STEP_BYTES;
-        long stops = 0;
-        for (int lines = 0; ; lines++, row += 2 * places.length) {
-            int line = start;
-            position = line;
-            if (lines == most || report.mayStartAt(text, line)) {
-                return lines;
-            }
-            int column = 0;
-            byte last;
-            do {
-                while (stops == 0) {
-                    step = Math.max(start, step + STEP_BYTES);
-                    if (step > lastStep) {
-                        return lines;
-                    }
-                    stops = stopsAt(text, step, Words.repeat(separator));
+        int step = start - (start - stops.from) % Stops.STEP_BYTES;
+        long bits = stops.at(step) & -1L << (start - step);
+        int rowEnd = field + 2 * places.length;
+        while (true) {
+            while (bits == 0) {
+                step += Stops.STEP_BYTES;
+                if (step == stops.to) {
+                    return rowEnd;
                 }
-                int stop = step + Long.numberOfTrailingZeros(stops);
-                stops &= stops - 1;
-                int field = row + places[column++];
-                bounds[field] = start;
-                bounds[field + 1] = stop;
-                last = text[stop];
+                bits = stops.at(step);
+            }
+            int stop = step + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            byte last = text[stop];
+            bounds[field] = start;
+            bounds[field + 1] = stop;
+            if (last == separator) {
+                field += 2;
                 start = stop + 1;
-            } while (last == separator && column < places.length);
-            if (last == '\r' && text[start] == '\n') {
-                start++;
-                stops &= stops - 1;
-            } else if (last != '\n') {
-                return lines;
+                continue;
             }
-            if (column < places.length
-                    || start - line > Limits.ROW_BYTES
-                    || !isOrdinaryKey(bounds[row], bounds[row + 1])) {
-                return lines;
+            if (last != '\n') {
+                if (last == '"' && stop == start) {
+                    // Each stop in turn, up to the one after the closing quote.
+                    int first = quoteCount;
+                    int next = first;
+                    while (true) {
+                        while (bits == 0) {
+                            step += Stops.STEP_BYTES;
+                            if (step == stops.to) {
+                                return rowEnd;
+                            }
+                            bits = stops.at(step);
+                        }
+                        int before = stop;
+                        stop = step + Long.numberOfTrailingZeros(bits);
+                        bits &= bits - 1;
+                        last = text[stop];
+                        // As numbers, since no branch on them could be predicted.
+                        int closed = (next - first) & 1;
+                        int quote = (((last & 0xff) ^ '"') - 1) >>> 31;
+                        if ((-closed & (stop - before - 1)) != 0) {
+                            return rowEnd;
+                        }
+                        if (closed > quote) {
+                            break;
+                        }
+                        if (RecordCutter.isLineBreak(last)) {
+                            return rowEnd;
+                        }
+                        quotes[next] = (char) (stop - stops.from);
+                        next += quote;
+                    }
+                    bounds[field] = start + 1;
+                    bounds[field + 1] = stop - 1;
+                    int hasInner = (first + 1 - next) >>> 31;
+                    escaped[escapedCells] = field;
+                    escapedCells += hasInner;
+                    quoteCount = next - 1 + hasInner;
+                    if (last == separator) {
+                        field += 2;
+                        start = stop + 1;
+                        continue;
+                    }
+                } else if (last != '\r' && last != 0) {
+                    continue;
+                }
+                if (last == '\r' && text[stop + 1] == '\n') {
+                    stop++;
+                    if (bits == 0 && stop < stops.to) {
+                        step = stop;
+                        bits = stops.at(step);
+                    }
+                    bits &= bits - 1;
+                } else if (last != '\n') {
+                    return rowEnd;
+                }
             }
+            field += 2;
+            if (field != rowEnd
+                    || (stop - position > surelyOrdinary[text[position] & 0xff] && !isOrdinary(bounds, field))) {
+                return rowEnd;
+            }
+            start = stop + 1;
+            position = start;
+            rowEnd += 2 * places.length;
         }
     }
 
-    private boolean isOrdinaryKey(int start, int end) {
-        return end > start && end - start <= Limits.KEY_BYTES && (text[start] & 0xff) > ' ';
+    private boolean isOrdinary(int[] bounds, int rowEnd) {
+        int start = bounds[rowEnd + keyPlace];
+        int length = bounds[rowEnd + keyPlace + 1] - start;
+        return length > 0
+                && length <= Limits.KEY_BYTES
+                && (text[start] & 0xff) > ' '
+                && !report.mayStartAt(text, position);
     }
 
-    /** A bit for each of a step's bytes that is a separator, a quote or a control character. */
-    private static long stopsAt(byte[] text, int step, long separators) {
-        long stops = 0;
-        for (int at = 0; at < STEP_BYTES; at += Long.BYTES) {
-            stops |= (long) Words.stops(Words.get(text, step + at), separators) << at;
+    /** Leaves one of each two quotes, in the cells whose bounds lie before an end. */
+    private void unescape(int[] bounds, int boundsEnd) {
+        int window = stops.from;
+        for (int cell = 0, quote = 0; cell < escapedCells && escaped[cell] < boundsEnd; cell++, quote++) {
+            int to = window + quotes[quote];
+            for (int end = bounds[escaped[cell] + 1] - window; quotes[quote] < end; quote += 2) {
+                int length = quotes[quote + 2] - quotes[quote + 1];
+                System.arraycopy(text, window + quotes[quote + 1], text, to, length);
+                to += length;
+            }
+            bounds[escaped[cell] + 1] = to;
         }
-        return stops;
+    }
+
+    private void reorder(int[] bounds, int first, int end) {
+        int[] asWritten = new int[2 * places.length];
+        for (int row = first; row < end; row += asWritten.length) {
+            System.arraycopy(bounds, row, asWritten, 0, asWritten.length);
+            for (int column = 0; column < places.length; column++) {
+                bounds[row + places[column]] = asWritten[2 * column];
+                bounds[row + places[column] + 1] = asWritten[2 * column + 1];
+            }
+        }
     }
 }

@@ -23,6 +23,8 @@ final class RecordScanner {
             + " MiB. Shorten it, or look there for an unclosed quote or missing line breaks.";
     static final String CHARSET_CURE =
             " Save the file as UTF-8, or name its charset, such as charset=windows-1252 or charset=utf-16le.";
+    private static final int ASCII_STEP_BYTES = 16 << 10;
+
     private static final String NOT_TEXT =
             "the row holds bytes that aren't text in the file's charset, or an unquoted NUL." + CHARSET_CURE;
 
@@ -240,8 +242,8 @@ final class RecordScanner {
 
     private static int firstInvalidByte(byte[] text, int end) {
         int ascii = 0;
-        while (ascii + Words.STRETCH_BYTES <= end && Words.isAsciiStretch(text, ascii)) {
-            ascii += Words.STRETCH_BYTES;
+        while (ascii + ASCII_STEP_BYTES <= end && Words.isAscii(text, ascii, ascii + ASCII_STEP_BYTES)) {
+            ascii += ASCII_STEP_BYTES;
         }
         CharsetDecoder decoder = UTF_8.newDecoder();
         ByteBuffer bytes = ByteBuffer.wrap(text, ascii, end - ascii);

@@ -167,6 +167,11 @@ final class ReportLines {
         return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || startsLikeHint(start);
     }
 
+    /** Whether {@link #mayStartAt} can hold of a line with that first byte. */
+    boolean mayStartWith(byte first) {
+        return (byte) ((first ^ headerStart) & headerMask) == 0 || first == MARK_START || (first | 0x20) == 's';
+    }
+
     /** Whether the record at {@code at} is the header again. */
     boolean isHeaderAt(byte[] text, int at, int end) {
         int unmarked = afterMark(text, at, end);

@@ -9,7 +9,6 @@ final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long TOPS = 0x8080808080808080L;
-    static final int STRETCH_BYTES = 4 * Long.BYTES;
     static final long QUOTES = repeat((byte) '"');
 
     private Words() {}
@@ -45,7 +44,7 @@ final class Words {
         long all = 0;
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {
-            all |= get(array, at);
+            all |= get(array, at) & TOPS;
         }
         for (; at < to; at++) {
             all |= array[at];
@@ -63,19 +62,15 @@ final class Words {
     }
 
     /** An exact bit for each byte that is the separator, a quote, or one of the {@link #controls}. */
-    static int stops(long word, long separators) {
+    static long stops(long word, long separators) {
         long low = word & ~TOPS;
         long others = ((low ^ separators) + ~TOPS) & ((low ^ QUOTES) + ~TOPS) & (low + ONES * (0x80 - '\r' - 1));
-        return (int) ((~(others | word) & TOPS) * 0x0002040810204081L >>> 56);
+        return (~(others | word) & TOPS) * 0x0002040810204081L >>> 56;
     }
 
     /** Exact, and a loop that adds these up is compiled to vector instructions. */
     static long zeroBytes(long word) {
         return Long.bitCount(~(((word & ~TOPS) + ~TOPS) | word) & TOPS);
-    }
-
-    static boolean isAsciiStretch(byte[] text, int at) {
-        return ((get(text, at) | get(text, at + 8) | get(text, at + 16) | get(text, at + 24)) & TOPS) == 0;
     }
 
     static int firstMarked(long marks) {
