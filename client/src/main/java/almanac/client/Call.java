@@ -152,7 +152,8 @@ final class Call {
     }
 
     Crew.@Nullable Turn takeTurn(List<HttpNode> tried) {
-        Crew.Turn turn = crew == null ? null : crew.take(partBytes, tried);
+        Crew.Turn turn =
+                crew == null ? null : crew.take(partBytes, Objects.requireNonNull(payload())::wasSentWhole, tried);
         if (turn == null) {
             headers.remove(Crew.DIRECT_HEADER);
         } else {

@@ -1,16 +1,18 @@
 package almanac.client;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The builders that share one upload. Each part goes to the one that has the fewest of them in hand, so a busy builder gets
- * fewer. One that falls far behind the others loses its parts, and gets no more for a while. Thread-safe.
+ * The builders that share one upload. Each part goes to the one that is receiving the fewest, and then has the fewest in hand, so a busy builder gets
+ * fewer. One that falls far behind the others loses its parts, and gets one at a time until it has saved one. Thread-safe.
  */
 final class Crew {
     static final String DIRECT_HEADER = "Almanac-Direct";
@@ -21,17 +23,19 @@ final class Crew {
     /** A part is overdue once it has taken so many times as long as the others' parts of its size. */
     private static final int OVERDUE_FACTOR = 3;
 
-    private static final long SHUNNED_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     /** One attempt at a part. */
     final class Turn {
         final HttpNode builder;
         private final long bytes;
         private final long startNanos = System.nanoTime();
+        private final boolean isTrial;
+        private final BooleanSupplier hasLeft;
 
-        private Turn(HttpNode builder, long bytes) {
+        private Turn(HttpNode builder, long bytes, BooleanSupplier hasLeft) {
+            this.hasLeft = hasLeft;
             this.builder = builder;
             this.bytes = bytes;
+            this.isTrial = slow.contains(builder);
         }
 
         void end(boolean isSaved) {
@@ -50,7 +54,7 @@ final class Crew {
     private final List<HttpNode> builders;
     private final CompletableFuture<?> probed;
     private final List<Turn> inHand = new ArrayList<>();
-    private final Map<HttpNode, Long> slowAtNanos = new HashMap<>();
+    private final Set<HttpNode> slow = new HashSet<>();
 
     /** How long each builder took for its last part, and the bytes of that. */
     private final long[] lastNanos;
@@ -75,13 +79,16 @@ final class Crew {
      * @param bytes of the part, or -1
      */
     @Nullable
-    Turn take(long bytes, List<HttpNode> tried) {
+    Turn take(long bytes, BooleanSupplier hasLeft, List<HttpNode> tried) {
         probed.join();
-        return takeNow(bytes, tried);
+        return takeNow(bytes, hasLeft, tried);
     }
 
     private synchronized void end(Turn turn, boolean isSaved) {
         inHand.remove(turn);
+        if (isSaved && turn.isTrial) {
+            slow.remove(turn.builder);
+        }
         if (isSaved && turn.bytes > 0) {
             lastNanos[builders.indexOf(turn.builder)] = System.nanoTime() - turn.startNanos;
             lastBytes[builders.indexOf(turn.builder)] = turn.bytes;
@@ -108,19 +115,21 @@ final class Crew {
         }
         boolean isOverdue = 2 * quicker > others;
         if (isOverdue) {
-            slowAtNanos.put(turn.builder, now);
+            slow.add(turn.builder);
         }
         return isOverdue;
     }
 
-    private synchronized @Nullable Turn takeNow(long bytes, List<HttpNode> tried) {
+    private synchronized @Nullable Turn takeNow(long bytes, BooleanSupplier hasLeft, List<HttpNode> tried) {
+        Comparator<HttpNode> byLoad = Comparator.comparingLong(this::leavingFor).thenComparingLong(this::partsAt);
         HttpNode best = null;
         for (int step = 0; step < builders.size(); step++) {
             HttpNode builder = builders.get((next + step) % builders.size());
             if (builder.isSuspect()) {
                 builder.probe();
             }
-            if (isAble(builder) && !tried.contains(builder) && (best == null || partsAt(builder) < partsAt(best))) {
+            boolean takesOne = isAble(builder) || (!builder.isSuspect() && partsAt(builder) == 0);
+            if (takesOne && !tried.contains(builder) && (best == null || byLoad.compare(builder, best) < 0)) {
                 best = builder;
             }
         }
@@ -128,14 +137,19 @@ final class Crew {
             return null;
         }
         next = builders.indexOf(best) + 1;
-        Turn turn = new Turn(best, bytes);
+        Turn turn = new Turn(best, bytes, hasLeft);
         inHand.add(turn);
         return turn;
     }
 
     private boolean isAble(HttpNode builder) {
-        Long slowAt = slowAtNanos.get(builder);
-        return !builder.isSuspect() && (slowAt == null || System.nanoTime() - slowAt > SHUNNED_NANOS);
+        return !builder.isSuspect() && !slow.contains(builder);
+    }
+
+    private long leavingFor(HttpNode builder) {
+        return inHand.stream()
+                .filter(turn -> turn.builder.equals(builder) && !turn.hasLeft.getAsBoolean())
+                .count();
     }
 
     private long partsAt(HttpNode builder) {

@@ -58,7 +58,7 @@ final class PackedContent implements Content {
 
             private void readAhead(boolean packs) throws IOException {
                 // A stream may be slow to give its next piece, so each call adds at most one to those that wait.
-                for (int read = 0; !ended && read < 2 && ahead.size() < (packs ? ZstdFrames.THREADS : 1); read++) {
+                for (int read = 0; !ended && read < 2 && ahead.size() < packing.piecesAhead(); read++) {
                     ByteBuffer piece = pieces.next();
                     if (piece == null) {
                         ended = true;

@@ -76,6 +76,11 @@ final class Packing {
         return packs;
     }
 
+    /** So many pieces of each call keep the packers busy. More would only outlive collections. */
+    synchronized int piecesAhead() {
+        return packs ? Math.max(2, ZstdFrames.THREADS / Math.max(1, calls)) : 1;
+    }
+
     /** Time counts only between a call's beginning and its end. */
     synchronized void callBegan() {
         countTime();

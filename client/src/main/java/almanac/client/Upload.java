@@ -3,15 +3,20 @@ package almanac.client;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A handle on an upload. Thread-safe: send parts from as many threads as you like, and the cluster's builders share them. */
 public final class Upload {
-    private static final int PARTS_A_BUILDER = 6;
-    private static final int FEWEST_AT_ONCE = 8;
-    private static final int MOST_AT_ONCE = 32;
+    private static final int PARTS_A_BUILDER = 10;
+    private static final int LEAVING_A_BUILDER = 2;
+
+    /** One connection seldom fills a link. */
+    private static final int FEWEST_LEAVING = 8;
+
     private static final long LEAST_POLL_MILLIS = 10;
     private static final long POLL_MILLIS = 100;
 
@@ -22,8 +27,12 @@ public final class Upload {
     private final @Nullable Crew crew;
     private final int builders;
 
+    /** Parts that all share the link end together, and the store has nothing to do until then. */
+    private final Semaphore leaving;
+
     Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew, int builders) {
         this.builders = builders;
+        this.leaving = new Semaphore(Math.max(FEWEST_LEAVING, LEAVING_A_BUILDER * builders), /* fair= */ true);
         this.crew = crew;
         this.transport = transport;
         this.table = table;
@@ -37,13 +46,44 @@ public final class Upload {
 
     /** So many parts of some tens of megabytes keep the cluster's builders busy. A part spends most of its time waiting to be saved. */
     public int partsAtOnce() {
-        return Math.max(FEWEST_AT_ONCE, Math.min(MOST_AT_ONCE, PARTS_A_BUILDER * builders));
+        return PARTS_A_BUILDER * Math.max(1, builders);
     }
 
-    /** Returns once the part is durable. Numbers count from 1, and each part is a whole file: CSV has its header. */
+    /**
+     * Returns once the part is durable. Numbers count from 1, and each part is a whole file: CSV has its header. Files of
+     * uncompressed CSV leave a few at a time, in the order of the calls.
+     */
     public JsonTree putPart(int number, Csv part) {
-        return transport.upload(
-                Call.write("PUT", path + "/parts/" + number).sharedBy(crew, part.length()), part, "part");
+        long length = part.length();
+        // A stream may wait for another, and a compressed file for the one thread that unpacks it.
+        AtomicBoolean hasTurn = new AtomicBoolean(length >= 0 && part.cuttable() != null && awaitTurn());
+        Runnable endTurn = () -> {
+            if (hasTurn.getAndSet(false)) {
+                leaving.release();
+            }
+        };
+        Csv watched = part.reportingTo(part.progress().andThen(position -> {
+            if (position == length) {
+                endTurn.run();
+            }
+        }));
+        try {
+            return transport.upload(
+                    Call.write("PUT", path + "/parts/" + number).sharedBy(crew, length), watched, "part");
+        } finally {
+            endTurn.run();
+        }
+    }
+
+    /** The call that follows reports an interruption. */
+    private boolean awaitTurn() {
+        try {
+            leaving.acquire();
+            return true;
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
     }
 
     /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */

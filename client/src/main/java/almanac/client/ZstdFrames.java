@@ -15,6 +15,10 @@ final class ZstdFrames {
     static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     private static final int LEVEL = 1;
+
+    /** Shorter matches gain next to nothing in rows, and in digits finding them takes a third of the time. */
+    private static final int LEAST_MATCH_BYTES = 7;
+
     private static final int MAGIC = 0xFD2FB528;
     private static final int BLOCK_BYTES = 128 << 10;
     private static final int BLOCK_HEADER_BYTES = 3;
@@ -72,7 +76,10 @@ final class ZstdFrames {
         ByteBuffer source = piece.hasArray()
                 ? piece
                 : ByteBuffer.allocate(length).put(piece.duplicate()).flip();
-        try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true)) {
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx()
+                .setLevel(LEVEL)
+                .setMinMatch(LEAST_MATCH_BYTES)
+                .setChecksum(true)) {
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
             int from = source.arrayOffset() + source.position();
             return ByteBuffer.wrap(

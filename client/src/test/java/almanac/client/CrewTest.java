@@ -1,10 +1,12 @@
 package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.client.FakeHttpNode.Answer;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -73,6 +75,32 @@ class CrewTest {
     @Test
     void builderThatAnswersProbesButIsFarBehindLosesItsPart() {
         costsOnePart(Answer.STALL);
+    }
+
+    @Test
+    void partsThatFailBeforeTheyHaveLeftGiveTheirTurnsUp() {
+        Upload upload = open(own -> "http://inside:7000");
+        Csv failing = Csv.ofContent(new Content.Seekable() {
+            @Override
+            public long length() {
+                return 1;
+            }
+
+            @Override
+            public OptionalInt crc32c() {
+                throw new IllegalStateException();
+            }
+
+            @Override
+            public Reading open(long from, long to) {
+                throw new IllegalStateException();
+            }
+        });
+        for (int part = 0; part < upload.partsAtOnce(); part++) {
+            assertThatThrownBy(() -> upload.putPart(1, failing)).isInstanceOf(IllegalStateException.class);
+        }
+
+        assertThat(upload.putPart(1, PART).required("part").asLong()).isOne();
     }
 
     private void costsOnePart(Answer fault) {

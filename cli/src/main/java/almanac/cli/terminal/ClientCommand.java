@@ -16,6 +16,9 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        return run(connection.open()).code();
+        // An open client's thread waits in the kernel, for which Java holds its exit back by 300 ms.
+        try (Almanac almanac = connection.open()) {
+            return run(almanac).code();
+        }
     }
 }

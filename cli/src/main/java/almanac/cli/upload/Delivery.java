@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,7 +102,10 @@ final class Delivery {
             if (bookmark.awaitsContent() || !files.isSlowToRead()) {
                 identify(files);
             } else {
-                identifying = CompletableFuture.runAsync(() -> identifyAside(files));
+                // On a quarter of the cores, since the first parts are more urgent.
+                identifying = CompletableFuture.runAsync(
+                        () -> identifyAside(files),
+                        new ForkJoinPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4)));
             }
         }
         return finish(files, open(files));

@@ -1,5 +1,7 @@
 package almanac.cli.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.readers.csv.Slice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,18 +10,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Some whole rows of a file, under the header that makes them a file of their own. Numbers count from 1.
+/**
+ * Some whole rows of a file, under the header that makes them a file of their own. Numbers count from 1.
  *
- * @param offset of its rows in the file, if that has them as they are here
+ * @param rows null if they are to be read from the file, at {@code offset}
  */
-record Part(int number, byte[] top, List<Slice> rows, long offset) {
-    long rowBytes() {
-        return rows.stream().mapToLong(Slice::length).sum();
-    }
+record Part(int number, byte[] top, @Nullable List<Slice> rows, long offset, long rowBytes) {
 
     List<Slice> text() {
-        List<Slice> text = new ArrayList<>(rows);
+        List<Slice> text = new ArrayList<>(requireNonNull(rows));
         text.addFirst(Slice.of(top));
         return text;
     }

@@ -34,7 +34,7 @@ final class Splitter implements AutoCloseable {
     private long offset;
     private int parts;
     private boolean finished;
-    private boolean hasOverflowed;
+
     private long sourceBytes;
     private long textBytes;
     private volatile double expansion = 1;
@@ -60,35 +60,36 @@ final class Splitter implements AutoCloseable {
         cutter.add(search.rest(), text.ended());
     }
 
-    /** The next part, or null after the last. A file with no rows still has one. */
+    /**
+     * The next part, or null after the last. A file with no rows still has one.
+     *
+     * @param canReadAgain then rows that the source has as they are aren't kept. Each collection would copy them
+     */
     @Nullable
-    Part next() throws IOException {
+    Part next(boolean canReadAgain) throws IOException {
         if (finished) {
             return null;
         }
-        while (!text.ended() && !cutter.overflowed() && cutter.readyBytes() < partBytes) {
+        long skipped = 0;
+        while (!text.ended() && !cutter.overflowed() && skipped + cutter.readyBytes() < partBytes) {
+            skipped += canReadAgain && isVerbatim ? cutter.skipReady() : 0;
             cutter.add(read(), text.ended());
         }
-        // An endless row goes to the server as it is, to be refused there with its line.
-        hasOverflowed = cutter.overflowed();
-        finished = text.ended() || hasOverflowed;
-        List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
-        if (rows.isEmpty() && parts > 0) {
-            return null;
+        // An endless row goes to the server, to be refused there with its line. It ends in a byte that the source
+        // lacks.
+        boolean isEndless = cutter.overflowed();
+        if (isEndless && skipped > 0) {
+            return part(null, skipped);
         }
-        Part part = new Part(++parts, top(cutter.takeComments()), rows, offset);
-        offset += part.rowBytes();
-        return part;
+        finished = text.ended() || isEndless;
+        List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
+        long bytes = skipped + rows.stream().mapToLong(Slice::length).sum();
+        return bytes == 0 && parts > 0 ? null : part(canReadAgain && isVerbatim && !isEndless ? null : rows, bytes);
     }
 
     /** Whether the parts' rows are the source's own bytes. */
     boolean isVerbatim() {
         return isVerbatim;
-    }
-
-    /** Then the last part ends in a byte that the source lacks. */
-    boolean hasOverflowed() {
-        return hasOverflowed;
     }
 
     LineMap lineMap() {
@@ -98,6 +99,11 @@ final class Splitter implements AutoCloseable {
     /** Bytes of text for each byte of the source so far, which gzip and UTF-16 change. Any thread may ask. */
     double expansion() {
         return expansion;
+    }
+
+    private Part part(@Nullable List<Slice> rows, long bytes) {
+        offset += bytes;
+        return new Part(++parts, top(cutter.takeComments()), rows, offset - bytes, bytes);
     }
 
     private byte[] top(SkippedLines comments) {

@@ -122,7 +122,7 @@ final class Transfer implements InParts {
                 Splitter splitter = split(again)) {
             Iterator<Csv> parts = Stream.generate(() -> nextPart(splitter, beforeCommit))
                     .takeWhile(Optional::isPresent)
-                    .map(part -> meter.body(part.get().text(), 0))
+                    .map(Optional::get)
                     .iterator();
             return upload.commitIfSame(parts);
         } catch (CsvFault | AlmanacException | UncheckedIOException flaw) {
@@ -131,14 +131,14 @@ final class Transfer implements InParts {
         }
     }
 
-    private Optional<Part> nextPart(Splitter splitter, Step atEnd) {
+    private Optional<Csv> nextPart(Splitter splitter, Step atEnd) {
         try {
-            Part part = splitter.next();
+            Part part = splitter.next(source.stamp().isPresent());
             source.requireUnchanged();
             if (part == null) {
                 atEnd.run();
             }
-            return Optional.ofNullable(part);
+            return part == null ? Optional.empty() : Optional.of(body(part, 0));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -161,17 +161,10 @@ final class Transfer implements InParts {
             lineMap = lines;
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
-                boolean isInPlace = source.stamp().isPresent() && splitter.isVerbatim();
-                return PartSender.send(pace.atOnce(upload, !isInPlace), () -> {
-                    Part part = splitter.next();
-                    Runnable sending = part == null
-                            ? null
-                            : sending(
-                                    upload,
-                                    part,
-                                    lines,
-                                    isInPlace && !splitter.hasOverflowed(),
-                                    needed.test(part.number()));
+                boolean isFile = source.stamp().isPresent();
+                return PartSender.send(pace.atOnce(upload, !(isFile && splitter.isVerbatim())), () -> {
+                    Part part = splitter.next(isFile);
+                    Runnable sending = part == null ? null : sending(upload, part, lines, needed.test(part.number()));
                     // A later run skips a saved part, so each must be of the content that was fingerprinted.
                     source.requireUnchanged();
                     return sending;
@@ -206,25 +199,26 @@ final class Transfer implements InParts {
         return lineMap;
     }
 
-    /** A part that is {@code isInPlace} is read from the file again as it is sent, so that many can be in flight in little memory. */
-    private Runnable sending(Upload upload, Part part, LineMap lines, boolean isInPlace, boolean needed)
-            throws IOException {
+    private Runnable sending(Upload upload, Part part, LineMap lines, boolean needed) throws IOException {
         int number = part.number();
         long rowBytes = part.rowBytes();
-        Csv body;
-        if (isInPlace) {
+        if (part.rows() == null) {
             Path file = source.path();
-            long from = part.offset();
-            lines.note(number, () -> Part.countLines(file, from, rowBytes));
-            body = meter.counting(
-                    Csv.ofRange(part.top(), file, from, from + rowBytes),
-                    (double) rowBytes / (part.top().length + rowBytes));
+            lines.note(number, () -> Part.countLines(file, part.offset(), rowBytes));
         } else {
             long rowLines = Part.countLines(part.rows());
             lines.note(number, () -> rowLines);
-            body = meter.body(part.text(), rowBytes);
         }
+        Csv body = body(part, rowBytes);
         return needed ? () -> upload.putPart(number, body) : () -> meter.skip(rowBytes);
+    }
+
+    private Csv body(Part part, long weightBytes) throws IOException {
+        return part.rows() != null
+                ? meter.body(part.text(), weightBytes)
+                : meter.counting(
+                        Csv.ofRange(part.top(), source.path(), part.offset(), part.offset() + part.rowBytes()),
+                        (double) weightBytes / (part.top().length + part.rowBytes()));
     }
 
     private Splitter split(Source source) throws IOException {

@@ -85,7 +85,7 @@ public final class UploadCommand extends TableCommand {
     @Option(
             names = "--parallel",
             paramLabel = "N",
-            description = "Parts in flight at once. Default: 6 for each builder, from 8 to 32.")
+            description = "Parts in flight at once. Default: 10 for each builder.")
     @Nullable
     Integer parallel;
 

@@ -51,7 +51,7 @@ class SplitterTest {
         int parts = 0;
         try (Splitter splitter = splitter(gzip ? gzip(bytes) : bytes, gzip)) {
             LineMap lines = splitter.lineMap();
-            for (Part part; (part = splitter.next()) != null; parts++) {
+            for (Part part; (part = splitter.next(false)) != null; parts++) {
                 long rowLines = Part.countLines(part.rows());
                 lines.note(part.number(), () -> rowLines);
                 assertThat(splitter.isVerbatim()).isEqualTo(!utf16 && !gzip);
@@ -79,10 +79,42 @@ class SplitterTest {
     }
 
     @Test
+    void rowsThatAreNotKeptAreCutWhereKeptOnesAre() throws IOException {
+        byte[] bytes = ("\uFEFF" + TOP + rows(new Random(6)).repeat(8)).getBytes(UTF_8);
+        try (Splitter keeping = inLargeParts(bytes);
+                Splitter skipping = inLargeParts(bytes)) {
+            int parts = 0;
+            for (Part kept; (kept = keeping.next(false)) != null; parts++) {
+                assertThat(skipping.next(true))
+                        .extracting(Part::rows, Part::top, Part::offset, Part::rowBytes)
+                        .containsExactly(null, kept.top(), kept.offset(), kept.rowBytes());
+            }
+            assertThat(skipping.next(true)).isNull();
+            assertThat(parts).isGreaterThan(2);
+        }
+    }
+
+    @Test
+    void anEndlessRowFollowsTheRowsThatWereNotKept() throws IOException {
+        byte[] bytes =
+                ("sku,note\n" + "a,b\n".repeat(100_000) + "a,\"open\n" + "b,c\n".repeat(2_000_000)).getBytes(UTF_8);
+        try (Splitter splitter = inLargeParts(bytes)) {
+            assertThat(splitter.next(true))
+                    .extracting(Part::offset, Part::rowBytes)
+                    .containsExactly(9L, 400_000L);
+            assertThat(text(splitter.next(true)))
+                    .contains("\na,\"open\n")
+                    .doesNotContain("a,b")
+                    .endsWith("\0");
+            assertThat(splitter.next(true)).isNull();
+        }
+    }
+
+    @Test
     void aFileWithNoRowsIsOnePart() throws IOException {
         try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
-            assertThat(text(splitter.next())).isEqualTo("sEp=,\n#CUT 2 0\nsku,price\n\n");
-            assertThat(splitter.next()).isNull();
+            assertThat(text(splitter.next(false))).isEqualTo("sEp=,\n#CUT 2 0\nsku,price\n\n");
+            assertThat(splitter.next(false)).isNull();
         }
     }
 
@@ -90,8 +122,8 @@ class SplitterTest {
     void anUnclosedQuoteEndsTheSplittingInBoundedMemory() throws IOException {
         byte[] bytes = ("sku,note\na,\"open\n" + "b,c\n".repeat(5_000_000)).getBytes(UTF_8);
         try (Splitter splitter = splitter(bytes, false)) {
-            assertThat(splitter.next().rowBytes()).isLessThan(4 << 20);
-            assertThat(splitter.next()).isNull();
+            assertThat(splitter.next(false).rowBytes()).isLessThan(4 << 20);
+            assertThat(splitter.next(false)).isNull();
         }
     }
 
@@ -100,7 +132,7 @@ class SplitterTest {
         byte[] whole = gzip((TOP + rows(new Random(5))).getBytes(UTF_8));
         try (Splitter splitter = splitter(Arrays.copyOf(whole, whole.length - 4), true)) {
             assertThatThrownBy(() -> {
-                        while (splitter.next() != null) {}
+                        while (splitter.next(false) != null) {}
                     })
                     .isInstanceOf(CsvFault.class);
         }
@@ -113,7 +145,7 @@ class SplitterTest {
         assertThatThrownBy(() -> {
                     try (Splitter splitter =
                             new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES, List::of)) {
-                        while (splitter.next() != null) {}
+                        while (splitter.next(false) != null) {}
                     }
                 })
                 .hasMessageContainingAll("Line 30002", "aren't text");
@@ -137,6 +169,14 @@ class SplitterTest {
                         CsvLayout.UNSTATED,
                         false),
                 PART_BYTES,
+                List::of);
+    }
+
+    private static Splitter inLargeParts(byte[] bytes) throws IOException {
+        return new Splitter(
+                new ByteArrayInputStream(bytes),
+                CsvOptions.dialect(Map.of(), Encoding.Compression.NONE),
+                1 << 20,
                 List::of);
     }
 

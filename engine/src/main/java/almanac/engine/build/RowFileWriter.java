@@ -20,6 +20,9 @@ public final class RowFileWriter implements AutoCloseable {
     /** However crowded the outbox, less than this isn't worth a file. */
     private static final int LEAST_FILE_SHARE = 64;
 
+    /** A file takes up to this share more, if those are the last rows. A part is often just over one file. */
+    private static final int REST_SHARE = 8;
+
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final ObjectWriter objects;
@@ -68,7 +71,7 @@ public final class RowFileWriter implements AutoCloseable {
         boolean crowded = recordBytes > fileBytes / LEAST_FILE_SHARE && outbox.staysCrowded();
         if (crowded || recordBytes > heldBackBytes) {
             heldBackBytes = 0;
-            while (recordBytes >= fileBytes || (crowded && rows > 0)) {
+            while (recordBytes >= fileBytes + fileBytes / REST_SHARE || (crowded && rows > 0)) {
                 save();
             }
         }
@@ -121,7 +124,7 @@ public final class RowFileWriter implements AutoCloseable {
 
     private List<RowFile.Frames> takeFile() {
         List<RowFile.Frames> content = new ArrayList<>();
-        long fewestBytes = recordBytes - fileBytes;
+        long fewestBytes = recordBytes - fileBytes < fileBytes / REST_SHARE ? -1 : recordBytes - fileBytes;
 
         while (rows > 0 && recordBytes > fewestBytes) {
             content.add(gathered.removeFirst());

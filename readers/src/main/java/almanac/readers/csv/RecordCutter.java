@@ -98,6 +98,14 @@ public final class RecordCutter {
         return wholeBytes + rest.size();
     }
 
+    /** Forgets the {@link #readyBytes}, and returns how many they were. Later cuts fall where they would have. */
+    public int skipReady() {
+        int skipped = wholeBytes;
+        whole.clear();
+        wholeBytes = 0;
+        return skipped;
+    }
+
     /** Removes the whole records, of which there may be none. */
     public List<Slice> take() {
         cutRest();

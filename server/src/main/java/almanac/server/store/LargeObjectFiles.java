@@ -4,8 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
 import almanac.server.disk.Disk;
+import almanac.server.disk.PageCache;
 import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,6 +33,7 @@ final class LargeObjectFiles {
     private final Path folder;
     private final AtomicLong numbers = new AtomicLong();
     private final BulkSyncs bulkSyncs;
+    private final CachedFiles cached = new CachedFiles();
 
     LargeObjectFiles(Path folder, BulkSyncs bulkSyncs) {
         this.folder = folder;
@@ -56,6 +60,10 @@ final class LargeObjectFiles {
         Seal seal = reader.seal();
         String file = "%s_%016x".formatted(seal.name().replace('/', '.'), numbers.incrementAndGet());
         Path draft = folder.resolve(file + DRAFT);
+        boolean isOfUpload = seal.name().startsWith(ObjectNames.prefix(Address.Kind.BASE));
+        if (isOfUpload) {
+            cached.makeWay(seal.length(), System.nanoTime()).forEach(LargeObjectFiles::forget);
+        }
         try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
             Disk.write(channel, 0, reader.prefix());
             long[] synced = {0};
@@ -69,9 +77,20 @@ final class LargeObjectFiles {
             sync(channel, lane, seal.length() - synced[0]);
             Path path = Files.move(draft, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
             Disk.sync(folder);
+            if (isOfUpload) {
+                cached.add(path, seal.length(), System.nanoTime());
+            }
             return new Stored.InFile(seal, path);
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    private static void forget(Path file) {
+        try {
+            PageCache.forget(file, 0);
+        } catch (IOException _) {
+            // It has been deleted.
         }
     }
 

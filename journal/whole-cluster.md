@@ -1,0 +1,10 @@
+# One replace on the whole cluster, traced
+
+A model designed, wrote and measured this.
+
+## The questions for separate machines
+
+On one host no link is a limit, and a billion rows don't fit. So these need the layout of [the earlier runs](many-builders.md#on-separate-machines).
+
+1. No role's cores were full in those runs, and the upload went in bursts. Where does a part wait? What follows the last byte? Do lookups and edits suffer more beside an upload than a bare echo does? Does a billion rows load at all?
+2. What do the first mends gain, each alone, on the same machines? Does it pay to send a file from the builder to each store node, or to put off its third replica?
