@@ -27,3 +27,10 @@ A record in the map costs nothing until a disk fails, and every node mirrors it.
 
 A small test file can pass on a disk that fails large ones, so a real failure counts for 30 s. A full disk leaves a node ready, since disks tend to fill together
 and a load balancer would then drop every node.
+
+## Builders that only seemed down
+
+With six builders on starved cores, a small upload passed through five processes, of which none had died of it, and was refused. A process that has lost the upload can't strike itself from the
+record, since that would fence its successor. So from the second takeover on, the new builder asks the others for their attempts, and strikes those whose process lives.
+
+A restart can't be told from a death that the upload caused. But an upload of up to 4 MiB of records can't exhaust a builder, so it gets twenty attempts. It keeps a bound because of bugs that end a process at any size.

@@ -31,8 +31,6 @@ import java.util.function.BooleanSupplier;
  */
 final class Resumer {
 
-    private static final int MAX_ATTEMPTS = 4;
-
     /** After so many lost attempts an upload is a suspect. Those run one at a time, so that none is blamed for another. */
     private static final int SUSPECT_ATTEMPTS = 2;
 
@@ -46,21 +44,17 @@ final class Resumer {
     private final Set<Long> active = new HashSet<>();
     private final Set<Long> activeSuspects = new HashSet<>();
 
-    /** For each upload, this process's attempt. It lasts through outages and takeovers, which are no fault of either. */
-    private final Map<Long, Long> ownAttempts = new HashMap<>();
-
-    /** For each upload, the attempt whose builder said that it was stopping or cut off, and so didn't die of it. */
-    private final Map<Long, Long> excusedAttempts = new HashMap<>();
+    private final Attempts attempts;
 
     Resumer(Node node, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
-        this.log = log;
+        this.log = log; this.attempts = new Attempts(node);
         this.parser = parser;
         this.isDiskSound = isDiskSound;
         this.builders = new Builders(node.members(), node.catalog());
     }
 
-    void start() {
+    void start() { attempts.start();
         Tasks.repeat(node.scheduler(), "resume uploads", 500, this::resumeWhatIsDue);
         Tasks.repeat(node.scheduler(), "mark builder", 250, () -> {
             if (node.catalog().isFollowing()) {
@@ -74,17 +68,12 @@ final class Resumer {
             return;
         }
         log.forgetEndedArrivals();
-        ownAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
-        excusedAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
+        attempts.forgetEndedUploads();
         for (UploadHead upload : UploadHead.all(node.catalog())) {
             long id = upload.id();
             String tenant = upload.table().tenant();
-            Upload.Progress progress = upload.progress();
-            if ((node.members().isLeaving(progress.builder()) || node.members().isCutOff(progress.builder()))
-                    && !progress.attempts().isEmpty()) {
-                excusedAttempts.put(id, progress.attempts().getLast());
-            }
-            boolean suspect = othersAttempts(id, progress).size() >= SUSPECT_ATTEMPTS;
+attempts.observe(id, upload.progress());
+boolean suspect = attempts.lost(id, upload.progress()).size() >= SUSPECT_ATTEMPTS;
             // An accepted commit can't be refused for want of a slot, so it waits for one.
             boolean due = isDue(upload) && (!suspect || activeSuspects.isEmpty()) && !active.contains(id);
             Charge slot = due ? log.trySlot(tenant) : null;
@@ -120,31 +109,24 @@ final class Resumer {
                                 && builders.ranked(upload.table()).getFirst().equals(node.id())));
     }
 
-    private List<Long> othersAttempts(long id, Upload.Progress progress) {
-        Long own = ownAttempts.get(id);
-        return progress.attempts().stream()
-                .filter(attempt -> !attempt.equals(own) && !attempt.equals(excusedAttempts.get(id)))
-                .toList();
-    }
-
     /** Each run has an epoch of its own, so that no two write an object of one name. */
     private void takeOn(Versioned<Upload> record) {
         Upload upload = record.get();
-        List<Long> attempts = new ArrayList<>(othersAttempts(upload.id(), upload.progress()));
-        attempts.add(ownAttempts.computeIfAbsent(upload.id(), _ -> Ids.next(node.scheduler())));
-        Upload.Progress mine = upload.progress().passedTo(node.id(), attempts);
+Upload.Progress mine = upload.progress().passedTo(node.id(), attempts.withOwn(upload));
         // A conflict may be with this very swap, so the record decides.
         node.catalog().swap(new Transaction().replace(record, upload.at(mine)));
         Versioned<Upload> taken = node.catalog().read(Upload.FAMILY, record.name());
         if (taken.value() != null && taken.get().progress().equals(mine)) {
-            log.run(taken, workflow -> attempts.size() > MAX_ATTEMPTS ? workflow.fail(tooHeavy()) : finish(workflow));
+            int lost = mine.attempts().size() - 1;
+boolean isGivenUp = lost > 0 && lost >= attempts.allowed(upload.id());
+log.run(taken, workflow -> isGivenUp ? workflow.fail(tooHeavy(lost)) : finish(workflow));
         }
     }
 
-    private static Problem tooHeavy() {
+    private static Problem tooHeavy(int lostAttempts) {
         return ErrorCode.TOO_LARGE
                 .because(
-                        "A builder stopped or failed " + MAX_ATTEMPTS + " times while it worked on this upload, so it"
+                        "A builder stopped or failed " + lostAttempts + " times while it worked on this upload, so it"
                                 + " was given up and wrote nothing. It may need more memory than the builders have; see their logs.")
                 .problem();
     }
@@ -181,12 +163,12 @@ final class Resumer {
         if (!sound.isEmpty() && !isAble(sound.getFirst())) {
             throw failure;
         }
-        if (upload.progress().attempts().size() >= MAX_ATTEMPTS) {
+        if (upload.progress().attempts().size() >= attempts.allowed(upload.id())) {
             return workflow.fail(failure.problem());
         }
         Versioned<Upload> record = log.record(upload.table(), upload.id());
         if (record.value() != null && record.get().progress().equals(upload.progress())) {
-            ownAttempts.remove(upload.id());
+            attempts.fail(upload.id());
             String next = others.stream().filter(this::isAble).findFirst().orElse(node.id());
             Upload.Progress passed =
                     upload.progress().passedTo(next, upload.progress().attempts());

@@ -100,14 +100,12 @@ class FailingBuildersTest {
     @Test
     void plannedStopsCostAnUploadNoAttempts() {
         Scene.large(scene -> {
-            Network.Hold store = scene.network.holdRequests(message ->
-                    message.from().startsWith("build") && message.what().startsWith("Index-rows"));
+            Network.Hold store = holdBuilders(scene, "Index-rows");
             long id = commit(scene);
-            Catalog catalog = scene.cluster.machine("serve-1").engine.node().catalog();
+            
             for (int stop = 0; stop < 5; stop++) {
                 scene.outside.sleep(3000);
-                Machine builder = scene.cluster.machine(
-                        catalog.get(Upload.FAMILY, Ids.text(id)).progress().builder());
+                Machine builder = builderOf(scene, id);
                 scene.outside.await(builder.engine.leave());
                 scene.outside.sleep(1000);
                 builder.crash();
@@ -118,6 +116,55 @@ class FailingBuildersTest {
 
             assertThat(end(scene, id).state()).isEqualTo(Upload.State.COMMITTED);
         });
+    }
+
+    @Test
+    void buildersThatOnlySeemDownCostAnUploadNoAttempts() {
+        Scene.large(scene -> {
+            Network.Hold work = holdBuilders(scene, "Index-rows");
+            long id = commit(scene);
+            killItsBuilders(scene, id, 3);
+            scene.outside.sleep(3000);
+            Machine builder = builderOf(scene, id);
+            Network.Hold pings = scene.network.holdRequests(message ->
+                    message.to().equals(builder.id) && message.what().equals("Ping"));
+            scene.cluster.within(10_000, "another takes over", () -> !builderOf(scene, id).equals(builder));
+            pings.release();
+            work.release();
+
+            assertThat(end(scene, id).state()).isEqualTo(Upload.State.COMMITTED);
+        });
+    }
+
+    @Test
+    void smallUploadIsNotBlamedForFourDeaths() {
+        Scene.small(scene -> {
+            long id = commit(scene);
+            Network.Hold work = holdBuilders(scene, "Write");
+            killItsBuilders(scene, id, 6);
+            work.release();
+
+            assertThat(end(scene, id).state()).isEqualTo(Upload.State.COMMITTED);
+        });
+    }
+
+    private static Network.Hold holdBuilders(Scene scene, String call) {
+        return scene.network.holdRequests(
+                message -> message.from().startsWith("build") && message.what().startsWith(call));
+    }
+
+    private static void killItsBuilders(Scene scene, long upload, int times) {
+        for (int death = 0; death < times; death++) {
+            scene.outside.sleep(3000);
+            Machine builder = builderOf(scene, upload);
+            builder.crash();
+            scene.outside.sleep(2000);
+            builder.start();
+        }
+    }
+
+    private static Machine builderOf(Scene scene, long upload) {
+        return scene.cluster.machine(scene.cluster.pointers.get(Upload.FAMILY, Ids.text(upload)).progress().builder());
     }
 
     /** A builder needs its own disk only for an upload that no copy can index. */
