@@ -1,5 +1,7 @@
 package almanac.engine;
 
+import almanac.engine.lookup.Resumption;
+import almanac.engine.port.Proof;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.ShardComparison;
@@ -73,6 +75,7 @@ public final class Engine {
     private final Reads reads;
     private final Lookups lookups;
     private final Elders elders;
+private final Resumption resumption;
     private final Compactor compactor;
     private final Folds folds;
     private final LastReads lastReads;
@@ -92,7 +95,7 @@ public final class Engine {
     private volatile boolean leaving;
 
     /** {@code parser} is there if the node builds. */
-    public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk) {
+    public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk, Proof proof) {
         this.node = node;
         this.disk = disk;
         residences = new Residences(node.scheduler(), disk.memory());
@@ -129,6 +132,7 @@ public final class Engine {
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         elders = new Elders(node, tokens, revocations);
+resumption = new Resumption(node, revocations, budget, proof);
         lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
@@ -171,6 +175,7 @@ public final class Engine {
             revocations.start();
             lookups.start();
             elders.start();
+resumption.start(copies);
             compactor.start();
             if (committer != null) {
                 committer.start();
@@ -185,7 +190,7 @@ public final class Engine {
                 new Balancer(node, cleaner).start();
             }
             if (copies != null) {
-                copies.start(node.calls());
+                copies.start(node.calls(), resumption::beginRun);
             } else {
                 disk.deleteLeftovers();
             }

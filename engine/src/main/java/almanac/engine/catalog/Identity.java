@@ -30,6 +30,11 @@ public record Identity(String cluster, String line, List<Era> eras) {
                 cluster == null ? Ids.text(random.getAsLong()) : cluster, Ids.text(random.getAsLong()), List.of());
     }
 
+    /** The id of its present era, or 0 for a map that has none. */
+    public static long eraOf(@Nullable Identity identity) {
+        return identity == null || identity.eras.isEmpty() ? 0 : identity.eras.getLast().id();
+    }
+
     public Identity then(Era next) {
         Stream<Era> kept = eras.stream().skip(Math.max(0, eras.size() + 1 - ERAS_KEPT));
         return new Identity(cluster, line, Stream.concat(kept, Stream.of(next)).toList());

@@ -1,5 +1,7 @@
 package almanac.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+import almanac.engine.port.PointerStore.Change;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.format.bytes.Address;
@@ -134,6 +136,27 @@ final class Records {
                 .flatMap(name -> Stream.of(PLACEMENTS + name, POINTERS + name))
                 .filter(key -> generationOf(key) > 0);
         return Stream.concat(otherKeys.stream(), ofTables);
+    }
+
+    Stream<Change> share(@Nullable String holder) {
+        Stream<Change> common = otherKeys.stream()
+                .filter(key -> holder == null || !key.startsWith(LastRead.FAMILY.prefix()))
+                .map(key -> {
+                    Stored stored = requireNonNull(others.get(key));
+                    return new Change(key, stored.generation, stored.bytes);
+                });
+        Stream<Change> ofTables = tables.values().stream()
+                .filter(table -> holder == null || isHeldBy(holder, table))
+                .flatMap(table -> Stream.of(
+                        new Change(PLACEMENTS + table.name, table.placementGeneration, table.placement == null ? null : table.placement.bytes),
+                        new Change(POINTERS + table.name, table.pointerGeneration, table.pointer)))
+                .filter(record -> record.value() != null);
+        return Stream.concat(common, ofTables);
+    }
+
+    private static boolean isHeldBy(String holder, Table table) {
+        return table.placement != null
+                && valueOf(Placement.FAMILY, table.placement.decoded, table.placement.bytes).holders().contains(holder);
     }
 
     /** Null removes it. */

@@ -48,7 +48,8 @@ public final class Copies {
     public record Lagging(String table, long version, long latest, String step) {}
 
     private final String self;
-    private final Settings settings;
+    private final long startMillis;
+private final Settings settings;
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final MappedFiles disk;
@@ -79,6 +80,7 @@ public final class Copies {
         this.self = self;
         this.settings = settings;
         this.scheduler = files.scheduler();
+this.startMillis = scheduler.monotonicMillis();
         this.catalog = catalog;
         this.disk = disk;
         this.files = files;
@@ -95,7 +97,8 @@ public final class Copies {
         this.staged = new StagedFiles(catalog, files);
     }
 
-    public void start(Calls calls) {
+    /** {@code beginRun} must succeed once, after the first barrier. */
+public void start(Calls calls, Runnable beginRun) {
         staged.start(calls);
         calls.answer(
                 Census.Ask.class,
@@ -108,13 +111,18 @@ public final class Copies {
         Traffic traffic = new Traffic(scheduler, copies.all(), dormancy);
         calls.answer(Traffic.Ask.class, traffic::answer);
         calls.answer(Traffic.AskRead.class, traffic::answer);
-        follower.start();
+        follower.start(beginRun);
         hot.start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
     }
 
-    /** Whether every copy that the node had at its start is loaded, apart from those of damaged tables. */
+    /** For a mirror that is borrowed. The copies are stale until a barrier has passed. */
+public void loadWithoutBarrier() {
+follower.beginLoading();
+}
+
+/** Whether every copy that the node had at its start is loaded, apart from those of damaged tables. */
     public boolean isReady() {
         return readiness.isReady();
     }
@@ -191,7 +199,7 @@ public final class Copies {
         for (Copy copy : follower.behind()) {
             asOf = copy.view() == null ? asOf : Math.min(asOf, copy.currentAsOfMillis);
         }
-        return scheduler.monotonicMillis() - asOf;
+        return scheduler.monotonicMillis() - Math.max(asOf, startMillis);
     }
 
     /** The copies that have been behind the longest. */

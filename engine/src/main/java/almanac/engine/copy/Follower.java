@@ -20,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror has passed a barrier, and the
+ * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror {@linkplain Catalog#servesLookups is known not to be old}, and the
  * mirror only moves forward; so no copy moves backward, whatever disk the node came back with. Tasks only.
  */
 final class Follower {
@@ -46,6 +46,7 @@ final class Follower {
 
     private final Set<Copy> behind = new LinkedHashSet<>();
     private Phase phase = Phase.BEFORE_BARRIER;
+private boolean hasBegunRun;
 
     Follower(
             String self,
@@ -66,10 +67,11 @@ final class Follower {
         this.loads = loads;
     }
 
-    void start() {
+    /** {@code beginRun} comes between the first barrier and the loads that rest on it. */
+void start(Runnable beginRun) {
         catalog.onChange(this::changed);
         catalog.followClosely();
-        Tasks.repeat(scheduler, "freshness", Freshness.BARRIER_MILLIS, this::passBarrier);
+        Tasks.repeat(scheduler, "freshness", Freshness.BARRIER_MILLIS, () -> passBarrier(beginRun));
     }
 
     boolean isFollowing() {
@@ -104,8 +106,16 @@ final class Follower {
         }
     }
 
-    private void passBarrier() {
-        freshness.passBarrier();
+    private void passBarrier(Runnable beginRun) {
+freshness.passBarrier();
+if (!hasBegunRun) {
+beginRun.run();
+hasBegunRun = true;
+}
+beginLoading();
+}
+
+void beginLoading() {
         if (phase == Phase.BEFORE_BARRIER) {
             phase = Phase.LISTING;
             scheduler.start("first loads", this::loadAll);

@@ -79,7 +79,7 @@ final class AbsentTables {
     @Nullable
     Problem known(TableName table) {
         long labelMillis = asOfMillis;
-        Whereabouts whereabouts = catalog.hasSynced() ? directory.known(table) : null;
+        Whereabouts whereabouts = catalog.servesLookups() ? directory.known(table) : null;
         return whereabouts != null && !whereabouts.exists() && needsNoBarrier(table)
                 ? notFound(table, labelMillis)
                 : null;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node forward lookups that has started while the pointer service or the store is down, and so has no map. It asks the
- * nodes that lived on whose a token is and where a table is, and answers nothing from its own disk. Tasks only.
+ * nodes that lived on whose a token is and where a table is, until it has a map of its own, or by {@link Resumption}. Tasks only.
  */
 public final class Elders {
     /** A start that is merely slow needs none of this. */
@@ -79,7 +79,7 @@ public final class Elders {
         node.calls().answer(Vouch.class, this::vouch);
         node.calls().answer(Locate.class, this::locate);
         node.scheduler().start("forget what others said", () -> {
-            while (!catalog.hasSynced()) {
+            while (!catalog.servesLookups()) {
                 node.scheduler().sleep(REMEMBERED_MILLIS);
                 remembered.clear();
             }
@@ -125,7 +125,7 @@ public final class Elders {
     }
 
     private boolean isStranded() {
-        return !catalog.hasSynced() && node.nowMillis() - startMillis > PATIENCE_MILLIS;
+        return !catalog.servesLookups() && node.nowMillis() - startMillis > PATIENCE_MILLIS;
     }
 
     private List<String> wholeMaps(String table) {

@@ -244,7 +244,7 @@ public final class Lookups {
     private Answer lookup(Lookup lookup, Allowance allowance, long arrivalMillis, boolean ownFirst) {
         Deadline deadline = Deadline.of(arrivalMillis, lookup.waitMillis());
         countKeys(lookup);
-        if (!node.catalog().hasSynced()) {
+        if (!node.catalog().servesLookups()) {
             Answer forwarded = withoutMap(lookup, allowance, deadline);
             if (forwarded != null) {
                 return forwarded;

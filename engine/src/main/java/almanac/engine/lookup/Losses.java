@@ -18,7 +18,7 @@ public final class Losses {
 
     /** Says nothing before the mirror's first barrier, and neither does a copy. */
     public void refuse(TableName table, long minVersion) {
-        if (minVersion > 0 && minVersion < intactFrom && catalog.hasSynced()) {
+        if (minVersion > 0 && minVersion < intactFrom && catalog.servesLookups()) {
             LostVersions others =
                     requireNonNullElse(catalog.get(LostVersions.FAMILY, LostVersions.OTHER_TABLES), LostVersions.NONE);
             intactFrom = others.end();

@@ -64,7 +64,7 @@ public final class Revocations {
         });
         Tasks.repeat(scheduler, "revocations", PAUSE_MILLIS, () -> {
             heard.removeIf(this::isInMirror);
-            if (catalog.hasSynced() ? catalog.silentMillis() > SILENCE_MILLIS : vouchedRevision < Long.MAX_VALUE) {
+            if (catalog.servesLookups() ? catalog.silentMillis() > SILENCE_MILLIS : vouchedRevision < Long.MAX_VALUE) {
                 compareWith(nextPeers());
             }
         });
@@ -73,6 +73,12 @@ public final class Revocations {
     /** For a node without a map that takes a token on the word of a mirror at that revision. */
     public void followFrom(long revision) {
         vouchedRevision = Math.min(vouchedRevision, revision);
+    }
+
+    /** Asks all nodes in reach for those that a mirror at that revision lacks. */
+    public void gatherSince(long revision) {
+        followFrom(revision);
+        scheduler.await(compareWith(nodes()));
     }
 
     /** Any thread. Ask this before the mirror, to which an id moves from here. */
@@ -88,7 +94,7 @@ public final class Revocations {
 
     private CompletableFuture<Void> compareWith(List<String> nodes) {
         CompareRevoked mine =
-                new CompareRevoked(catalog.hasSynced() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
+                new CompareRevoked(catalog.servesLookups() ? catalog.revision() : vouchedRevision, List.copyOf(heard));
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
                         .thenAccept(theirs -> heard.addAll(theirs.tokens()))

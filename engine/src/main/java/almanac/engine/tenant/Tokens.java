@@ -73,7 +73,7 @@ public final class Tokens {
         String id = idOf(token);
         // By then the copies of an earlier tenant with the same name have stopped answering.
         Token known =
-                catalog.hasSynced() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
+                catalog.servesLookups() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
         return known != null && known.works(scheduler.wallMillis()) && MessageDigest.isEqual(hash, known.hash())
                 ? known.grant()
                 : null;
@@ -89,7 +89,7 @@ public final class Tokens {
             return false;
         }
         Token known = catalog.get(Token.FAMILY, grant.token());
-        if (known == null && !catalog.hasSynced()) {
+        if (known == null && !catalog.servesLookups()) {
             // Another node has vouched for it.
             return !grant.hasExpired(scheduler.wallMillis());
         }
@@ -125,7 +125,7 @@ public final class Tokens {
      */
     public Grant authenticate(String token) {
         String id = idOf(token);
-        boolean mayBeNew = !catalog.hasSynced() || catalog.get(Token.FAMILY, id) == null || isSuspended(token);
+        boolean mayBeNew = !catalog.servesLookups() || catalog.get(Token.FAMILY, id) == null || isSuspended(token);
         if (!id.isEmpty() && mayBeNew && !revocations.hasHeardOf(id)) {
             catalog.sync();
         }

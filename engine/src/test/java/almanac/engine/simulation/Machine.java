@@ -28,7 +28,10 @@ final class Machine {
 
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
-    /** A process takes it in when it starts. */
+    /** A new one stands for a reboot, or another host. */
+FakeProof proof = new FakeProof();
+
+/** A process takes it in when it starts. */
     int mostAwake = Integer.MAX_VALUE;
 
     long fileMemoryBytes = Long.MAX_VALUE;
@@ -73,7 +76,7 @@ final class Machine {
         }
         disk.memory.bytes = fileMemoryBytes;
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
-        engine = new Engine(node, "admin", budgetBytes, parser, disk);
+        engine = new Engine(node, "admin", budgetBytes, parser, disk, proof);
         if (cluster.fleet != null) {
             cluster.fleet.enrol(this, node);
         }

@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import almanac.engine.core.Caller;
+import almanac.engine.core.Role;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -40,8 +42,7 @@ class StrandedNodesTest {
     @Test
     void takesATokenOnOthersWordUntilItIsRevoked() {
         Scene.small(scene -> {
-            Tokens.Issued token = scene.call(engine -> engine.tokens()
-                    .issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "key", "salt"));
+            Tokens.Issued token = issue(scene);
             Machine stranded = restartWithoutTheMap(scene);
             Grant grant = authenticate(scene, stranded, token.token());
             assertThat(grant.tenant()).isEqualTo(TABLE.tenant());
@@ -60,10 +61,130 @@ class StrandedNodesTest {
         });
     }
 
+    @Test
+    void everyCopyRestartsInAnOutageAndAnswersByItsProof() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            long version = scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+            cutAllFromThePointers(scene);
+
+            for (int round = 0; round < 2; round++) {
+                scene.cluster.with(Role.SERVE).forEach(StrandedNodesTest::restart);
+                scene.outside.sleep(6000);
+
+                for (Machine machine : scene.cluster.machines) {
+                    Answer answer = lookUp(scene, machine, TABLE, 0);
+                    assertThat(answer.version()).isEqualTo(version);
+                    assertThat(answer.stale()).isTrue();
+                }
+                assertThat(scene.cluster.with(Role.SERVE)).noneMatch(machine -> machine.engine.isReady());
+            }
+
+            scene.cluster.machines.forEach(machine -> scene.network.mend(machine.id, Network.POINTER));
+            scene.outside.sleep(6000);
+            assertThat(lookUp(scene, holder(scene), TABLE, scene.put("k0", "a=3")).stale()).isFalse();
+            scene.settle();
+        });
+    }
+
+    @Test
+    void copyThatWasAheadOfEveryOtherMirrorDoesNotGoBack() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(1000);
+            Machine behind = scene.cluster.machine("build-2");
+            scene.isolate(behind);
+            long version = scene.put("k0", "a=2");
+            RevocationsTest.revoke(scene, token);
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+
+            leaveOnly(scene, behind);
+            holder.start();
+            scene.outside.sleep(6000);
+
+            assertThat(Scene.copy(holder, "k0").version()).isEqualTo(version);
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> authenticate(scene, holder, token.token()));
+        });
+    }
+
+    @Test
+    void whatChangedWhileItWasDownHolds() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            scene.replace("", file(2, "1"));
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+            holder.crash();
+            long version = scene.delete("k0");
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            RevocationsTest.revoke(scene, token);
+            cutAllFromThePointers(scene);
+
+            holder.start();
+            scene.outside.sleep(6000);
+
+            assertThat(Scene.copy(holder, "k0").version()).isEqualTo(version);
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> authenticate(scene, holder, token.token()));
+        });
+    }
+
+    @Test
+    void proofFromBeforeARunOnAnotherHostDoesNotCount() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+            FakeProof firstHost = holder.proof;
+            holder.proof = new FakeProof();
+            restart(holder);
+            scene.outside.sleep(2000);
+            Machine behind = scene.cluster.machine("build-2");
+            scene.isolate(behind);
+            scene.put("k0", "a=2");
+            scene.awaitCopy(holder);
+
+            leaveOnly(scene, behind);
+            holder.proof = firstHost;
+            holder.start();
+            scene.outside.sleep(6000);
+
+            assertThat(Scene.copy(holder, "k0")).isNull();
+        });
+    }
+
+    private static Tokens.Issued issue(Scene scene) {
+        return scene.call(engine -> engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "key", "salt"));
+    }
+
+    private static Machine holder(Scene scene) {
+        return scene.cluster.machine(scene.front.engine.node().placement(TABLE).holders().getFirst());
+    }
+
+    /** All others crash, and it reaches everything but the pointer service. */
+    private static void leaveOnly(Scene scene, Machine survivor) {
+        scene.cluster.machines.stream().filter(machine -> !machine.equals(survivor)).forEach(Machine::crash);
+        scene.outside.sleep(1000);
+        scene.reconnect(survivor);
+        cutAllFromThePointers(scene);
+    }
+
+    private static void cutAllFromThePointers(Scene scene) {
+        scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+    }
+
+    private static void restart(Machine machine) {
+        machine.crash();
+        machine.start();
+    }
+
     private static Machine restartWithoutTheMap(Scene scene) {
         Machine machine = scene.cluster.machine("serve-1");
         machine.crash();
-        scene.network.cut(machine.id, Network.POINTER);
+machine.proof = new FakeProof();
+scene.network.cut(machine.id, Network.POINTER);
         machine.start();
         scene.outside.sleep(2500);
         return machine;

@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import almanac.engine.catalog.ServingRun;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
@@ -50,6 +51,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             Restarting.FAMILY,
             FolderTag.FAMILY,
             StoreRun.FAMILY,
+ServingRun.FAMILY,
             Runs.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,

@@ -1,5 +1,7 @@
 package almanac.server.node;
 
+import almanac.server.disk.ProofFolder;
+import almanac.server.identity.ServingProof;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -199,7 +201,8 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, failure -> Disk.isFull(folder, failure), disk::failed)));
         }
-        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk);
+        ServingProof proof = new ServingProof(self.has(Role.SERVE) ? ProofFolder.of(self.id(), folder) : ProofFolder.NONE, witness);
+Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
         Reconciler reconciler =

@@ -1,0 +1,130 @@
+package almanac.engine.lookup;
+
+import almanac.engine.admit.Budget;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.ServingRun;
+import almanac.engine.copy.Copies;
+import almanac.engine.node.Node;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.Proof;
+import almanac.engine.task.Tasks;
+import almanac.engine.tenant.Revocations;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a serving node that starts while the pointer service or the store is down answer from its own copies, labelled stale.
+ * It borrows the newest map in reach, and its {@link Trail} proves that no earlier process has answered from a later one. See
+ * journal/restart-in-outage.md. Tasks only.
+ */
+public final class Resumption {
+
+    private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
+
+    private static final long PAUSE_MILLIS = 1000;
+
+    /** Where the others lack nothing, this start may only be slow, and forwarding gives fresher answers. */
+    private static final long PATIENCE_ALONE_MILLIS = 30_000;
+
+    private final Node node;
+    private final Catalog catalog;
+    private final Revocations revocations;
+    private final Proof proof;
+    private final MapLoans loans;
+
+    private @Nullable Trail trail;
+
+    public Resumption(Node node, Revocations revocations, Budget budget, Proof proof) {
+        this.node = node;
+        this.catalog = node.catalog();
+        this.revocations = revocations;
+        this.proof = proof;
+        this.loans = new MapLoans(node, budget);
+    }
+
+    /** A node without copies only lends its map. */
+    public void start(@Nullable Copies copies) {
+        loans.start();
+        if (copies == null) {
+            return;
+        }
+        catalog.beforeChanges(changes -> {
+            if (trail != null) {
+                trail.note(changes);
+            }
+        });
+        catalog.onReload(() -> {
+            if (trail != null) {
+                trail.enterEra(era());
+            }
+        });
+        node.scheduler().start("resume", () -> Trail.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
+    }
+
+    /** After the first barrier, and before any copy is loaded by it. */
+    public void beginRun() {
+        ServingRun run = new ServingRun(node.scheduler().random());
+        catalog.update(transaction -> {
+            if (!run.equals(catalog.get(ServingRun.FAMILY, node.id()))) {
+                transaction.replace(catalog.read(ServingRun.FAMILY, node.id()), run);
+            }
+        });
+        trail = Trail.begin(proof, run.id(), era(), catalog.revision());
+    }
+
+    private void resumeWhenDue(Trail left, Copies copies) {
+        long aloneAtMillis = node.nowMillis() + PATIENCE_ALONE_MILLIS;
+        node.scheduler().sleep(PAUSE_MILLIS);
+        while (!catalog.servesLookups()) {
+            Tasks.attempt("borrow a map", () -> {
+                if (resume(left, node.nowMillis() >= aloneAtMillis)) {
+                    LOG.info("This node has borrowed the map at revision {}, and answers from its copies", catalog.revision());
+                    copies.loadWithoutBarrier();
+                }
+            });
+            node.scheduler().sleep(PAUSE_MILLIS);
+        }
+    }
+
+    private boolean resume(Trail left, boolean evenAlone) {
+        List<MapLoans.Offer> offers = loans.offers();
+        MapLoans.Offer lender = offers.stream().filter(MapLoans.Offer::whole).findFirst().orElse(null);
+        if (lender == null
+                || !(evenAlone || lender.seesOutage())
+                || !isOfTrail(left, offers.getFirst().era(), offers.getFirst().run())
+                || stepsAfter(left, lender.revision()).isEmpty()) {
+            return false;
+        }
+        Changes map = loans.borrow(lender.node());
+        long era = Identity.eraOf(Identity.FAMILY.in(map).get(""));
+        Optional<List<Changes>> steps = stepsAfter(left, map.revision());
+        if (steps.isEmpty() || !isOfTrail(left, era, ServingRun.FAMILY.in(map).get(node.id()))) {
+            return false;
+        }
+        revocations.gatherSince(map.revision());
+        if (catalog.hasSynced() || (catalog.revision() > 0 && era() != era)) {
+            return false;
+        }
+        Trail continued = left.continuedIn(proof);
+        catalog.borrow(map, steps.get());
+        continued.note(new Changes(catalog.revision(), true, List.of()));
+        trail = continued;
+        return true;
+    }
+
+    private Optional<List<Changes>> stepsAfter(Trail left, long revision) {
+        return left.stepsAfter(revision).filter(_ -> proof.coversFolder(left.era(), Math.max(revision, left.revision())));
+    }
+
+    private static boolean isOfTrail(Trail left, long era, @Nullable ServingRun run) {
+        return era == left.era() && run != null && run.id() == left.run();
+    }
+
+    private long era() {
+        return Identity.eraOf(catalog.get(Identity.FAMILY, ""));
+    }
+}

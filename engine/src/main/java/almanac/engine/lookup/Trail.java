@@ -1,0 +1,180 @@
+package almanac.engine.lookup;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.Proof;
+import almanac.engine.tenant.Tenant;
+import almanac.engine.tenant.Token;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Address;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A serving node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
+ * use the map of a node that was a moment behind. The process may die between any two stores. Tasks only.
+ */
+final class Trail {
+
+    private static final long FORMAT = 1;
+
+    /** There are two logs, which are filled in turn. One holds about a second of 4,000 commits. */
+    static final int LOG_BYTES = 384 << 10;
+
+    private static final int FORMAT_AT = 0;
+    private static final int RUN_AT = 8;
+    private static final int ERA_AT = 16;
+    private static final int REVISION_AT = 24;
+    private static final int CURRENT_LOG_AT = 32;
+    private static final int LENGTHS_AT = 40;
+    private static final int LOGS_AT = 56;
+
+    /** All that a lookup rests on. Some other records hold rows, which no purge would reach here. */
+    private static final List<String> LOGGED =
+            List.of(Pointer.FAMILY.prefix(), Placement.FAMILY.prefix(), Token.FAMILY.prefix(), Tenant.FAMILY.prefix());
+
+    private final MemorySegment memory;
+
+    private Trail(MemorySegment memory) {
+        this.memory = memory;
+    }
+
+    static Trail begin(Proof proof, long run, long era, long revision) {
+        Trail draft = new Trail(MemorySegment.ofArray(new byte[LOGS_AT + 2 * LOG_BYTES]));
+        draft.set(FORMAT_AT, FORMAT);
+        draft.set(RUN_AT, run);
+        draft.set(ERA_AT, era);
+        draft.set(REVISION_AT, revision);
+        return draft.continuedIn(proof);
+    }
+
+    /** A copy of what the last process left. */
+    static Optional<Trail> leftIn(Proof proof) {
+        return proof.left()
+                .filter(bytes -> bytes.length == LOGS_AT + 2 * LOG_BYTES)
+                .map(bytes -> new Trail(MemorySegment.ofArray(bytes)))
+                .filter(trail -> trail.get(FORMAT_AT) == FORMAT);
+    }
+
+    Trail continuedIn(Proof proof) {
+        return new Trail(proof.begin(memory.toArray(JAVA_BYTE)));
+    }
+
+    long run() {
+        return get(RUN_AT);
+    }
+
+    long era() {
+        return get(ERA_AT);
+    }
+
+    long revision() {
+        return get(REVISION_AT);
+    }
+
+    void enterEra(long era) {
+        set(ERA_AT, era);
+    }
+
+    /** Before the mirror shows them. What can't be logged leaves a gap, which only a later map bridges. */
+    void note(Changes changes) {
+        long after = revision();
+        if (changes.revision() <= after) {
+            return;
+        }
+        if (!changes.complete() && changes.changes().stream().noneMatch(Trail::mayHoldRows)) {
+            append(encode(after, changes));
+        }
+        set(REVISION_AT, changes.revision());
+    }
+
+    /** What takes a map at that revision to {@link #revision} or further. Empty if the logs don't reach back so far. */
+    Optional<List<Changes>> stepsAfter(long revision) {
+        List<Changes> steps = new ArrayList<>();
+        long reached = revision;
+        for (long log : new long[] {1 - get(CURRENT_LOG_AT), get(CURRENT_LOG_AT)}) {
+            byte[] bytes = memory.asSlice(startOf(log), get(lengthAt(log))).toArray(JAVA_BYTE);
+            for (Decoder in = new Decoder(bytes); in.position() < bytes.length; ) {
+                long after = in.number();
+                long through = in.number();
+                List<Change> changes = in.list(_ -> new Change(in.text(), in.number(), in.flag() ? in.bytes() : null));
+                // A map from within a step has some of its changes. All of them in order lead to the same end.
+                if (after <= reached && reached < through) {
+                    steps.add(new Changes(through, false, changes));
+                    reached = through;
+                }
+            }
+        }
+        return reached >= revision() ? Optional.of(steps) : Optional.empty();
+    }
+
+    private static boolean mayHoldRows(Change change) {
+        return change.value() != null
+                && change.key().startsWith(Pointer.FAMILY.prefix())
+                && Pointer.FAMILY.decoder().apply(change.value()).snapshot().address() instanceof Address.Inline;
+    }
+
+    private static byte[] encode(long after, Changes changes) {
+        List<Change> logged = new ArrayList<>(changes.changes());
+        logged.removeIf(change -> !isLogged(change.key()));
+        Encoder out = new Encoder().number(after).number(changes.revision());
+        return out.list(logged, (change, _) -> {
+                    out.text(change.key()).number(change.generation()).flag(change.value() != null);
+                    if (change.value() != null) {
+                        out.bytes(change.value());
+                    }
+                })
+                .toBytes();
+    }
+
+    private static boolean isLogged(String key) {
+        for (String prefix : LOGGED) {
+            if (key.startsWith(prefix)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void append(byte[] step) {
+        if (step.length > LOG_BYTES) {
+            return;
+        }
+        long log = get(CURRENT_LOG_AT);
+        if (get(lengthAt(log)) + step.length > LOG_BYTES) {
+            log = 1 - log;
+            set(lengthAt(log), 0);
+            set(CURRENT_LOG_AT, log);
+        }
+        long length = get(lengthAt(log));
+        MemorySegment.copy(step, 0, memory, JAVA_BYTE, startOf(log) + length, step.length);
+        set(lengthAt(log), length + step.length);
+    }
+
+    private static long startOf(long log) {
+        return LOGS_AT + log * LOG_BYTES;
+    }
+
+    private static long lengthAt(long log) {
+        return LENGTHS_AT + log * Long.BYTES;
+    }
+
+    private long get(long offset) {
+        return memory.get(JAVA_LONG_UNALIGNED, offset);
+    }
+
+    private void set(long offset, long value) {
+        VarHandle.releaseFence();
+        memory.set(JAVA_LONG_UNALIGNED, offset, value);
+        VarHandle.releaseFence();
+    }
+}

@@ -1,0 +1,17 @@
+package almanac.engine.port;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+
+/** Memory that outlives a node's process and no reboot. No restored disk can roll it back. */
+public interface Proof {
+
+    /** What the last process left. */
+    Optional<byte[]> left();
+
+    /** Replaces that at one stroke. Each later store into the result is left to the next process too. */
+    MemorySegment begin(byte[] content);
+
+    /** Whether the node's folder is of that era, and has seen no later revision. */
+    boolean coversFolder(long era, long revision);
+}

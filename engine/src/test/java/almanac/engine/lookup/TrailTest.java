@@ -1,0 +1,55 @@
+package almanac.engine.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.protocol.Part;
+import almanac.engine.simulation.FakeProof;
+import almanac.engine.tenant.Token;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TrailTest {
+
+    private final FakeProof proof = new FakeProof();
+    private final Trail trail = Trail.begin(proof, 7, 8, 0);
+
+    @Test
+    void reachesBackAsFarAsItsLogsHold() {
+        for (long revision = 1; revision <= 10; revision++) {
+            trail.note(step(revision, Token.FAMILY.key("a"), new byte[Trail.LOG_BYTES / 4]));
+        }
+
+        assertThat(left().stepsAfter(6).orElseThrow()).map(Changes::revision).containsExactly(7L, 8L, 9L, 10L);
+        assertThat(left().stepsAfter(5)).isEmpty();
+        assertThat(left().stepsAfter(11)).contains(List.of());
+    }
+
+    @Test
+    void nothingBridgesAWholeMapOrAStepThatIsTooLarge() {
+        trail.note(new Changes(5, true, List.of()));
+        trail.note(step(6, Token.FAMILY.key("a"), null));
+        assertThat(left().stepsAfter(4)).isEmpty();
+        assertThat(left().stepsAfter(5).orElseThrow()).hasSize(1);
+
+        trail.note(step(7, Token.FAMILY.key("a"), new byte[Trail.LOG_BYTES]));
+        assertThat(left().stepsAfter(6)).isEmpty();
+    }
+
+    @Test
+    void keepsNoRows() {
+        trail.note(step(1, Part.FAMILY.key("1/1"), "secret".getBytes(StandardCharsets.UTF_8)));
+
+        assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1)).doesNotContain("secret");
+    }
+
+    private Trail left() {
+        return Trail.leftIn(proof).orElseThrow();
+    }
+
+    private static Changes step(long revision, String key, byte[] value) {
+        return new Changes(revision, false, List.of(new Change(key, revision, value)));
+    }
+}

@@ -1,0 +1,27 @@
+package almanac.engine.simulation;
+
+import almanac.engine.port.Proof;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+
+/** One machine's memory, until its next reboot. The folder tells nothing, as if it were always rolled back. */
+public final class FakeProof implements Proof {
+
+    private byte[] memory;
+
+    @Override
+    public Optional<byte[]> left() {
+        return Optional.ofNullable(memory).map(byte[]::clone);
+    }
+
+    @Override
+    public MemorySegment begin(byte[] content) {
+        memory = content.clone();
+        return MemorySegment.ofArray(memory);
+    }
+
+    @Override
+    public boolean coversFolder(long era, long revision) {
+        return true;
+    }
+}
