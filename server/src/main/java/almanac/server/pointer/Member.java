@@ -512,6 +512,7 @@ final class Member implements AutoCloseable {
                 run.reconnect(other.id());
             }
         }
+        run.lengthenFirstElection();
         run.watch().reconnectToSilent(census.runningUnready());
         run.watch().stepDownIfAVoterGetsNothing();
         checkCaughtUp(run);

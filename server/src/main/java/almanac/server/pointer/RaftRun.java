@@ -59,6 +59,7 @@ final class RaftRun implements AutoCloseable {
     private final RaftServer.Division division;
     private final LeaderWatch watch;
     private final DiskWatch diskWatch;
+    private final long startedNanos;
     private volatile CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
@@ -116,6 +117,7 @@ final class RaftRun implements AutoCloseable {
         this.watch = new LeaderWatch(server, division, settings);
         this.diskWatch = new DiskWatch(server, division, settings);
         diskWatch.start();
+        this.startedNanos = System.nanoTime();
     }
 
     /** Commits an entry and returns its outcome. A repeat of a recent call gets the first one's outcome. */
@@ -303,6 +305,11 @@ final class RaftRun implements AutoCloseable {
             throw new IllegalStateException("the voters are changing");
         }
         return new Admission(voters, image);
+    }
+
+    void lengthenFirstElection() {
+        settings.lengthenFirstElection(
+                server.getProperties(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos));
     }
 
     LeaderWatch watch() {

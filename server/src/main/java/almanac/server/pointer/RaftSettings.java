@@ -20,6 +20,8 @@ import org.apache.ratis.util.TimeDuration;
 record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
     static final int APPEND_BYTES = Wire.MAX_ENTRY_BYTES + (1 << 16);
 
+    static final int LONGEST_TIMEOUT_FACTOR = 6;
+
     static RaftSettings of(ClusterConfig cluster) {
         return of(cluster, Runtime.getRuntime().maxMemory());
     }
@@ -42,7 +44,11 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
 
         Rpc.setTimeoutMin(properties, millis(electionMillis));
-        Rpc.setTimeoutMax(properties, millis(electionMillis * 3 / 2));
+        // This is how long a candidate may wait for its votes, and a leader for its followers. Starved members need
+        // that,
+        // and it slows no failover, which the Succession begins.
+        Rpc.setTimeoutMax(properties, millis(electionMillis * LONGEST_TIMEOUT_FACTOR));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(electionMillis * 3 / 2));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 2));
         // By default a pause of a minute closes the server, and a follower that was away is tried only every 5 s.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
@@ -63,6 +69,13 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
+    }
+
+    /** No leader precedes a run's first election, so that starts soon. Its rounds grow longer while it lasts. */
+    void lengthenFirstElection(RaftProperties properties, long runMillis) {
+        Rpc.setFirstElectionTimeoutMax(
+                properties,
+                millis(Math.clamp(runMillis / 2, electionMillis * 3 / 2, electionMillis * LONGEST_TIMEOUT_FACTOR)));
     }
 
     private static TimeDuration millis(long millis) {

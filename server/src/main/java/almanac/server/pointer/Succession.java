@@ -4,6 +4,8 @@ import almanac.engine.core.AlmanacException;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,11 +27,29 @@ final class Succession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final int LOOKS_IN_AN_ELECTION = 15;
 
+    /** Counts recent terms. Where one election follows another, all members are slow, and a silent leader gets more time. */
+    static final class Unrest {
+        private static final long RECENT_MILLIS = 20_000;
+
+        private final Deque<Long> beganAtMillis = new ArrayDeque<>();
+        private long term = -1;
+
+        long after(long presentTerm, long nowMillis) {
+            if (presentTerm != term && term >= 0) {
+                beganAtMillis.add(nowMillis);
+            }
+            term = presentTerm;
+            beganAtMillis.removeIf(millis -> nowMillis - millis > RECENT_MILLIS);
+            return Math.min(beganAtMillis.size(), RaftSettings.LONGEST_TIMEOUT_FACTOR);
+        }
+    }
+
     private final Supplier<@Nullable RaftRun> run;
     private final Supplier<List<NodeConfig>> members;
     private final MemberCalls calls;
     private final long electionMillis;
     private final long lookMillis;
+    private final Unrest unrest = new Unrest();
     private volatile boolean closed;
 
     Succession(
@@ -66,6 +86,7 @@ final class Succession implements AutoCloseable {
         String leader = running.followedLeader();
         Silence own = running.silence();
         List<String> voters = running.voters();
+        long elections = unrest.after(own.term(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         if (leader == null || own.millis() < heartbeatMillis || !voters.contains(own.id())) {
             return;
         }
@@ -76,7 +97,7 @@ final class Succession implements AutoCloseable {
                 .exceptionally(_ -> null)
                 .completeOnTimeout(null, 2 * lookMillis, TimeUnit.MILLISECONDS)
                 .join();
-        long patienceMillis = isRefused(asked.get(leader)) ? heartbeatMillis : electionMillis;
+        long patienceMillis = isRefused(asked.get(leader)) ? heartbeatMillis : electionMillis * Math.max(1, elections);
         List<Silence> others = asked.values().stream()
                 .filter(answer -> answer.state() == CompletableFuture.State.SUCCESS)
                 .map(CompletableFuture::resultNow)
