@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -134,6 +135,11 @@ public final class Members {
             watch();
             pace.watch(this::alike);
         });
+    }
+
+    /** Gives how long a synced write takes now, which counts toward this node's being {@linkplain #isSlow slow}. */
+    public void watchDisk(LongSupplier millis) {
+        pace.watchDisk(millis);
     }
 
     /** Takes in a new list of nodes. A newcomer counts as down until it has answered. Tasks only. */

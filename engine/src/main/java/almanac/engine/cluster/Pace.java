@@ -5,12 +5,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether this node is slow. Its <em>delay</em> is how late its tasks wake, plus the queue on its best link. It is
+ * Decides whether this node is slow. Its <em>delay</em> is how late its tasks wake, plus the queue on its best link and a part of its disk's delay. It is
  * slow when the part of that which isn't its own work is long, and far longer than its peers' whole delay.
  * The node says so itself, so that all agree on who has which work.
  */
@@ -24,6 +25,9 @@ final class Pace {
     private static final int TIMES_THE_PEERS = 4;
     /** A wait behind the node's own tasks mostly means that it is busy, but a starved node has very long ones. */
     private static final int OWN_QUEUE_DISCOUNT = 16;
+
+    /** A disk is slow from 100 ms for a synced write. */
+    private static final int DISK_DISCOUNT = 5;
 
     /** Long enough to hear from the peers, if they have turned slow at the same time. */
     private static final long PATIENCE_MILLIS = 2500;
@@ -48,6 +52,7 @@ final class Pace {
 
     private long recoveredAtMillis = Long.MIN_VALUE / 2;
     private volatile boolean slow;
+    private volatile LongSupplier diskMillis = () -> 0;
 
     Pace(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -62,7 +67,7 @@ final class Pace {
             long dueMillis = scheduler.monotonicMillis() + pauseMillis;
             long firedMillis =
                     scheduler.await(scheduler.timer(pauseMillis).thenApply(_ -> scheduler.monotonicMillis()));
-            long outsideMillis = firedMillis - dueMillis + queueMillis();
+            long outsideMillis = firedMillis - dueMillis + queueMillis() + diskMillis.getAsLong() / DISK_DISCOUNT;
             long ownMillis = scheduler.monotonicMillis() - firedMillis;
             samples[(int) (count % SAMPLES)] = outsideMillis + ownMillis;
             holdUps[(int) (count % SAMPLES)] = outsideMillis + ownMillis / OWN_QUEUE_DISCOUNT;
@@ -74,6 +79,10 @@ final class Pace {
                     .mapToLong(Peer::delayMillis)
                     .toArray());
         }
+    }
+
+    void watchDisk(LongSupplier millis) {
+        diskMillis = millis;
     }
 
     /** Any thread. */

@@ -52,6 +52,24 @@ class SlowNodesTest {
     }
 
     @Test
+    void builderWithASlowDiskLosesItsUploadsUnlessAllDisksAreSlow() {
+        Scene.small(scene -> {
+            scene.outside.sleep(SETTLED_MILLIS);
+            List<String> usual = firsts(scene, Role.BUILD);
+            Machine builder = scene.cluster.machine(usual.getFirst());
+
+            builder.engine.node().members().watchDisk(() -> 200);
+            scene.cluster.within(
+                    8000, "its uploads move", () -> !firsts(scene, Role.BUILD).contains(builder.id));
+
+            scene.cluster.machines.forEach(
+                    machine -> machine.engine.node().members().watchDisk(() -> 200));
+            scene.cluster.within(
+                    15_000, "they are back", () -> firsts(scene, Role.BUILD).equals(usual));
+        });
+    }
+
+    @Test
     void singlePausesMakeNoNodeSlow() {
         Scene.small(scene -> {
             Machine committer = scene.committer();

@@ -1,7 +1,5 @@
 package almanac.server.node;
 
-import almanac.server.disk.ProofFolder;
-import almanac.server.identity.ServingProof;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -25,11 +23,13 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.copy.CopyFolder;
 import almanac.server.disk.Disk;
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Threads;
 import almanac.server.http.HttpApi;
 import almanac.server.identity.Admission;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
+import almanac.server.identity.ServingProof;
 import almanac.server.identity.StoreNodeMarks;
 import almanac.server.identity.Witness;
 import almanac.server.identity.Witnesses;
@@ -56,6 +56,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
@@ -201,9 +202,15 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, failure -> Disk.isFull(folder, failure), disk::failed)));
         }
-        ServingProof proof = new ServingProof(self.has(Role.SERVE) ? ProofFolder.of(self.id(), folder) : ProofFolder.NONE, witness);
-Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
-        FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
+        ServingProof proof =
+                new ServingProof(self.has(Role.SERVE) ? ProofFolder.of(self.id(), folder) : ProofFolder.NONE, witness);
+        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
+        List<FolderWatch.Folder> used = foldersOf(self, folder, disk);
+        FolderWatch folders = own(new FolderWatch(used, scheduler.troubles()));
+        DiskDelay delay =
+                own(new DiskDelay(Stream.concat(Stream.of(folder), used.stream().map(FolderWatch.Folder::path))
+                        .toList()));
+        shared.members().watchDisk(delay::millis);
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
         Reconciler reconciler =
                 pointerService == null ? null : new Reconciler(shared, cluster.policy(), pointerService);
