@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             MidnightBenchmark.class,
             FailoverBenchmark.class,
             RestartBenchmark.class,
+            BlackoutBenchmark.class,
             CapacityBenchmark.class,
             CsvCommand.class
         })
