@@ -105,6 +105,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Planned stops, and changing the pointer nodes under load](planned-changes.md)
 - [Members in the map, and replacing lost nodes](members.md)
 - [Proof that a disk isn't old](proof.md)
+- [Answering after a restart in an outage](restart-in-outage.md)
 - [Slow is a fault, and starting without a map](slow-nodes.md)
 - [A backup that follows](following-backup.md)
 - [Nodes that come back at new addresses](new-addresses.md)

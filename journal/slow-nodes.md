@@ -25,10 +25,28 @@ A node's *delay* is the median of fifteen samples: how late a task wakes from a 
 It is slow when that delay has been over 20 ms, and over four times the median of the nodes that could take its work, for 2.5 s. That wait lets the peers' reports arrive, so nothing moves when all turn slow together.
 Callers only rank a slow node last, so where all of a role are slow the order is as it was. It returns after 5 s at under half the limit, and that time doubles with each relapse within a minute. A committer then takes its tables back over 10 s, as after a start.
 
-A slow *disk* is not measured. A stalled leader steps down, and a put waits for two of three.
+Each second, every node also overwrites and syncs one block on each of its disks, and a fifth of that time joins its delay. Nodes that hardly use their disk do so too, since they are the measure for the others: a disk that all share makes none slow.
 
 On starved cores the pointer service once had no leader for 54 s, while its terms rose and the watchdog kept starting Ratis anew. A new term now starts the watchdog's wait again.
-That case was not reproduced, and the election's timeouts still don't grow with the delay.
+
+## Elections on starved cores
+
+Ratis's log of a later overloaded run showed eight terms in four seconds. An election that the `Succession` begins skips the pre-vote in all its rounds, and each round gave up after 0.3 to 0.45 s, before a vote could come back.
+A leader also stepped down after 0.45 s without replies. Ratis can't change those times while it runs. But both are its *longest* timeout, and no failover waits for that any more, so it is now 1.8 s.
+The `Succession` also waits longer for a silent leader with each recent term.
+
+All three pointer nodes ran for 30 ms at a time, and were stopped in between, each at its own times. Four clients edited for 25 s. One run each, of both changes together.
+
+| Stopped for about | Before: edits, longest gap, new terms | After |
+|---|---|---|
+| 0.25 s | 133, 3.5 s, 6 | 175, 0.8 s, 0 |
+| 0.5 s | 7, 24 s, 11 | 54, 8.4 s, 2 |
+| A well leader is frozen; killed | Gaps of 0.42; 0.30 s | 0.44; 0.32 s |
+
+The price is that a split vote, or a leader that steps down beside a dead member, can now take up to 1.8 s to mend.
+
+I had expected elections to explain the [59 s without edits](proof.md#runs) as well. They didn't: in a repeat on three cores the group had a leader 1.6 s after the kill. Half of the store nodes had been killed, and
+six new JVMs that shared those cores with the load needed 44 s to start.
 
 ## A node that starts without a map
 
@@ -39,7 +57,7 @@ While the pointer service or the store was down, a restarted serving node answer
 | Borrow a peer's mirror, and load copies from it | It needs a second way for a map to become trusted, past the checks of its history, and proof that no version goes backward. Not built |
 | **Ask a peer whose a token is and where a table is, and forward** | Chosen. The node holds no state that could be old, and it polls for revocations as any node does that is cut off |
 
-So if every copy of a table restarts during such an outage, that table is unavailable until it ends.
+A node with proof [now borrows a map as well](restart-in-outage.md).
 
 ## Runs
 

@@ -1,7 +1,5 @@
 package almanac.engine;
 
-import almanac.engine.lookup.Resumption;
-import almanac.engine.port.Proof;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.ShardComparison;
@@ -21,6 +19,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.lookup.Elders;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.lookup.Resumption;
 import almanac.engine.maintain.Expiries;
 import almanac.engine.maintain.Folds;
 import almanac.engine.maintain.LastReads;
@@ -28,6 +27,7 @@ import almanac.engine.maintain.Purges;
 import almanac.engine.node.Node;
 import almanac.engine.place.Balancer;
 import almanac.engine.port.MappedFiles;
+import almanac.engine.port.Proof;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.Scheduler;
 import almanac.engine.protocol.Builders;
@@ -75,7 +75,7 @@ public final class Engine {
     private final Reads reads;
     private final Lookups lookups;
     private final Elders elders;
-private final Resumption resumption;
+    private final Resumption resumption;
     private final Compactor compactor;
     private final Folds folds;
     private final LastReads lastReads;
@@ -95,7 +95,8 @@ private final Resumption resumption;
     private volatile boolean leaving;
 
     /** {@code parser} is there if the node builds. */
-    public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk, Proof proof) {
+    public Engine(
+            Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk, Proof proof) {
         this.node = node;
         this.disk = disk;
         residences = new Residences(node.scheduler(), disk.memory());
@@ -132,7 +133,7 @@ private final Resumption resumption;
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         elders = new Elders(node, tokens, revocations);
-resumption = new Resumption(node, revocations, budget, proof);
+        resumption = new Resumption(node, revocations, budget, proof);
         lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
@@ -175,7 +176,7 @@ resumption = new Resumption(node, revocations, budget, proof);
             revocations.start();
             lookups.start();
             elders.start();
-resumption.start(copies);
+            resumption.start(copies);
             compactor.start();
             if (committer != null) {
                 committer.start();

@@ -3,6 +3,7 @@ package almanac.cli.cluster;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.node.ClassArchive;
 import almanac.server.node.NodeMain;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
@@ -44,7 +45,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         List<String> command = new ArrayList<>();
 
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(jvmOptions(cluster, node));
+        List<String> options = jvmOptions(cluster, node);
+        command.addAll(ClassArchive.options(cluster.folderOf(node), absoluteClassPath(), options));
+        command.addAll(options);
         command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
         command.add(
                 cluster.folder().resolve(ClusterConfig.FILE).toAbsolutePath().toString());

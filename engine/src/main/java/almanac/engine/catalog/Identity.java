@@ -32,7 +32,9 @@ public record Identity(String cluster, String line, List<Era> eras) {
 
     /** The id of its present era, or 0 for a map that has none. */
     public static long eraOf(@Nullable Identity identity) {
-        return identity == null || identity.eras.isEmpty() ? 0 : identity.eras.getLast().id();
+        return identity == null || identity.eras.isEmpty()
+                ? 0
+                : identity.eras.getLast().id();
     }
 
     public Identity then(Era next) {

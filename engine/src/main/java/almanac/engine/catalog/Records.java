@@ -1,9 +1,9 @@
 package almanac.engine.catalog;
 
 import static java.util.Objects.requireNonNull;
-import almanac.engine.port.PointerStore.Change;
 import static java.util.Objects.requireNonNullElse;
 
+import almanac.engine.port.PointerStore.Change;
 import almanac.format.bytes.Address;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -148,7 +148,10 @@ final class Records {
         Stream<Change> ofTables = tables.values().stream()
                 .filter(table -> holder == null || isHeldBy(holder, table))
                 .flatMap(table -> Stream.of(
-                        new Change(PLACEMENTS + table.name, table.placementGeneration, table.placement == null ? null : table.placement.bytes),
+                        new Change(
+                                PLACEMENTS + table.name,
+                                table.placementGeneration,
+                                table.placement == null ? null : table.placement.bytes),
                         new Change(POINTERS + table.name, table.pointerGeneration, table.pointer)))
                 .filter(record -> record.value() != null);
         return Stream.concat(common, ofTables);
@@ -156,7 +159,9 @@ final class Records {
 
     private static boolean isHeldBy(String holder, Table table) {
         return table.placement != null
-                && valueOf(Placement.FAMILY, table.placement.decoded, table.placement.bytes).holders().contains(holder);
+                && valueOf(Placement.FAMILY, table.placement.decoded, table.placement.bytes)
+                        .holders()
+                        .contains(holder);
     }
 
     /** Null removes it. */

@@ -49,7 +49,7 @@ public final class Copies {
 
     private final String self;
     private final long startMillis;
-private final Settings settings;
+    private final Settings settings;
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final MappedFiles disk;
@@ -80,7 +80,7 @@ private final Settings settings;
         this.self = self;
         this.settings = settings;
         this.scheduler = files.scheduler();
-this.startMillis = scheduler.monotonicMillis();
+        this.startMillis = scheduler.monotonicMillis();
         this.catalog = catalog;
         this.disk = disk;
         this.files = files;
@@ -98,7 +98,7 @@ this.startMillis = scheduler.monotonicMillis();
     }
 
     /** {@code beginRun} must succeed once, after the first barrier. */
-public void start(Calls calls, Runnable beginRun) {
+    public void start(Calls calls, Runnable beginRun) {
         staged.start(calls);
         calls.answer(
                 Census.Ask.class,
@@ -118,11 +118,11 @@ public void start(Calls calls, Runnable beginRun) {
     }
 
     /** For a mirror that is borrowed. The copies are stale until a barrier has passed. */
-public void loadWithoutBarrier() {
-follower.beginLoading();
-}
+    public void loadWithoutBarrier() {
+        follower.beginLoading();
+    }
 
-/** Whether every copy that the node had at its start is loaded, apart from those of damaged tables. */
+    /** Whether every copy that the node had at its start is loaded, apart from those of damaged tables. */
     public boolean isReady() {
         return readiness.isReady();
     }

@@ -46,7 +46,7 @@ final class Follower {
 
     private final Set<Copy> behind = new LinkedHashSet<>();
     private Phase phase = Phase.BEFORE_BARRIER;
-private boolean hasBegunRun;
+    private boolean hasBegunRun;
 
     Follower(
             String self,
@@ -68,7 +68,7 @@ private boolean hasBegunRun;
     }
 
     /** {@code beginRun} comes between the first barrier and the loads that rest on it. */
-void start(Runnable beginRun) {
+    void start(Runnable beginRun) {
         catalog.onChange(this::changed);
         catalog.followClosely();
         Tasks.repeat(scheduler, "freshness", Freshness.BARRIER_MILLIS, () -> passBarrier(beginRun));
@@ -107,15 +107,15 @@ void start(Runnable beginRun) {
     }
 
     private void passBarrier(Runnable beginRun) {
-freshness.passBarrier();
-if (!hasBegunRun) {
-beginRun.run();
-hasBegunRun = true;
-}
-beginLoading();
-}
+        freshness.passBarrier();
+        if (!hasBegunRun) {
+            beginRun.run();
+            hasBegunRun = true;
+        }
+        beginLoading();
+    }
 
-void beginLoading() {
+    void beginLoading() {
         if (phase == Phase.BEFORE_BARRIER) {
             phase = Phase.LISTING;
             scheduler.start("first loads", this::loadAll);

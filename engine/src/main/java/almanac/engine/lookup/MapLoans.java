@@ -45,7 +45,8 @@ final class MapLoans {
      * @param run the borrower's, as this mirror has it
      * @param seesOutage whether that node lacks the pointer service or the store too
      */
-    record Offer(String node, long era, long revision, @Nullable ServingRun run, boolean whole, boolean seesOutage) {}
+    record Offer(
+            String node, long era, long revision, @Nullable ServingRun run, boolean whole, boolean seesOutage) {}
 
     /** The first page fixes the map that all of a loan's pages are of. */
     @JsonTypeName("lend-map")

@@ -82,7 +82,9 @@ public final class Resumption {
         while (!catalog.servesLookups()) {
             Tasks.attempt("borrow a map", () -> {
                 if (resume(left, node.nowMillis() >= aloneAtMillis)) {
-                    LOG.info("This node has borrowed the map at revision {}, and answers from its copies", catalog.revision());
+                    LOG.info(
+                            "This node has borrowed the map at revision {}, and answers from its copies",
+                            catalog.revision());
                     copies.loadWithoutBarrier();
                 }
             });
@@ -92,7 +94,8 @@ public final class Resumption {
 
     private boolean resume(Trail left, boolean evenAlone) {
         List<MapLoans.Offer> offers = loans.offers();
-        MapLoans.Offer lender = offers.stream().filter(MapLoans.Offer::whole).findFirst().orElse(null);
+        MapLoans.Offer lender =
+                offers.stream().filter(MapLoans.Offer::whole).findFirst().orElse(null);
         if (lender == null
                 || !(evenAlone || lender.seesOutage())
                 || !isOfTrail(left, offers.getFirst().era(), offers.getFirst().run())
@@ -117,7 +120,8 @@ public final class Resumption {
     }
 
     private Optional<List<Changes>> stepsAfter(Trail left, long revision) {
-        return left.stepsAfter(revision).filter(_ -> proof.coversFolder(left.era(), Math.max(revision, left.revision())));
+        return left.stepsAfter(revision)
+                .filter(_ -> proof.coversFolder(left.era(), Math.max(revision, left.revision())));
     }
 
     private static boolean isOfTrail(Trail left, long era, @Nullable ServingRun run) {

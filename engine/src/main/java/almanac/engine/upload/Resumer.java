@@ -17,11 +17,8 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.task.Tasks;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -48,13 +45,15 @@ final class Resumer {
 
     Resumer(Node node, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
-        this.log = log; this.attempts = new Attempts(node);
+        this.log = log;
+        this.attempts = new Attempts(node);
         this.parser = parser;
         this.isDiskSound = isDiskSound;
         this.builders = new Builders(node.members(), node.catalog());
     }
 
-    void start() { attempts.start();
+    void start() {
+        attempts.start();
         Tasks.repeat(node.scheduler(), "resume uploads", 500, this::resumeWhatIsDue);
         Tasks.repeat(node.scheduler(), "mark builder", 250, () -> {
             if (node.catalog().isFollowing()) {
@@ -72,8 +71,8 @@ final class Resumer {
         for (UploadHead upload : UploadHead.all(node.catalog())) {
             long id = upload.id();
             String tenant = upload.table().tenant();
-attempts.observe(id, upload.progress());
-boolean suspect = attempts.lost(id, upload.progress()).size() >= SUSPECT_ATTEMPTS;
+            attempts.observe(id, upload.progress());
+            boolean suspect = attempts.lost(id, upload.progress()).size() >= SUSPECT_ATTEMPTS;
             // An accepted commit can't be refused for want of a slot, so it waits for one.
             boolean due = isDue(upload) && (!suspect || activeSuspects.isEmpty()) && !active.contains(id);
             Charge slot = due ? log.trySlot(tenant) : null;
@@ -112,14 +111,14 @@ boolean suspect = attempts.lost(id, upload.progress()).size() >= SUSPECT_ATTEMPT
     /** Each run has an epoch of its own, so that no two write an object of one name. */
     private void takeOn(Versioned<Upload> record) {
         Upload upload = record.get();
-Upload.Progress mine = upload.progress().passedTo(node.id(), attempts.withOwn(upload));
+        Upload.Progress mine = upload.progress().passedTo(node.id(), attempts.withOwn(upload));
         // A conflict may be with this very swap, so the record decides.
         node.catalog().swap(new Transaction().replace(record, upload.at(mine)));
         Versioned<Upload> taken = node.catalog().read(Upload.FAMILY, record.name());
         if (taken.value() != null && taken.get().progress().equals(mine)) {
             int lost = mine.attempts().size() - 1;
-boolean isGivenUp = lost > 0 && lost >= attempts.allowed(upload.id());
-log.run(taken, workflow -> isGivenUp ? workflow.fail(tooHeavy(lost)) : finish(workflow));
+            boolean isGivenUp = lost > 0 && lost >= attempts.allowed(upload.id());
+            log.run(taken, workflow -> isGivenUp ? workflow.fail(tooHeavy(lost)) : finish(workflow));
         }
     }
 

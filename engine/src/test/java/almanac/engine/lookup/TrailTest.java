@@ -42,7 +42,8 @@ class TrailTest {
     void keepsNoRows() {
         trail.note(step(1, Part.FAMILY.key("1/1"), "secret".getBytes(StandardCharsets.UTF_8)));
 
-        assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1)).doesNotContain("secret");
+        assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1))
+                .doesNotContain("secret");
     }
 
     private Trail left() {

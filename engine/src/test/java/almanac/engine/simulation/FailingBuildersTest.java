@@ -4,7 +4,6 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
@@ -102,7 +101,7 @@ class FailingBuildersTest {
         Scene.large(scene -> {
             Network.Hold store = holdBuilders(scene, "Index-rows");
             long id = commit(scene);
-            
+
             for (int stop = 0; stop < 5; stop++) {
                 scene.outside.sleep(3000);
                 Machine builder = builderOf(scene, id);
@@ -126,9 +125,10 @@ class FailingBuildersTest {
             killItsBuilders(scene, id, 3);
             scene.outside.sleep(3000);
             Machine builder = builderOf(scene, id);
-            Network.Hold pings = scene.network.holdRequests(message ->
-                    message.to().equals(builder.id) && message.what().equals("Ping"));
-            scene.cluster.within(10_000, "another takes over", () -> !builderOf(scene, id).equals(builder));
+            Network.Hold pings = scene.network.holdRequests(
+                    message -> message.to().equals(builder.id) && message.what().equals("Ping"));
+            scene.cluster.within(
+                    10_000, "another takes over", () -> !builderOf(scene, id).equals(builder));
             pings.release();
             work.release();
 
@@ -164,7 +164,11 @@ class FailingBuildersTest {
     }
 
     private static Machine builderOf(Scene scene, long upload) {
-        return scene.cluster.machine(scene.cluster.pointers.get(Upload.FAMILY, Ids.text(upload)).progress().builder());
+        return scene.cluster.machine(scene.cluster
+                .pointers
+                .get(Upload.FAMILY, Ids.text(upload))
+                .progress()
+                .builder());
     }
 
     /** A builder needs its own disk only for an upload that no copy can index. */

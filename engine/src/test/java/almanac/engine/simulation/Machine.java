@@ -29,9 +29,9 @@ final class Machine {
     final NavigableMap<String, byte[]> files = new TreeMap<>();
 
     /** A new one stands for a reboot, or another host. */
-FakeProof proof = new FakeProof();
+    FakeProof proof = new FakeProof();
 
-/** A process takes it in when it starts. */
+    /** A process takes it in when it starts. */
     int mostAwake = Integer.MAX_VALUE;
 
     long fileMemoryBytes = Long.MAX_VALUE;

@@ -1,13 +1,13 @@
 package almanac.engine.simulation;
 
-import almanac.engine.core.Caller;
-import almanac.engine.core.Role;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
@@ -83,7 +83,9 @@ class StrandedNodesTest {
 
             scene.cluster.machines.forEach(machine -> scene.network.mend(machine.id, Network.POINTER));
             scene.outside.sleep(6000);
-            assertThat(lookUp(scene, holder(scene), TABLE, scene.put("k0", "a=3")).stale()).isFalse();
+            assertThat(lookUp(scene, holder(scene), TABLE, scene.put("k0", "a=3"))
+                            .stale())
+                    .isFalse();
             scene.settle();
         });
     }
@@ -156,16 +158,20 @@ class StrandedNodesTest {
     }
 
     private static Tokens.Issued issue(Scene scene) {
-        return scene.call(engine -> engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "key", "salt"));
+        return scene.call(engine ->
+                engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "key", "salt"));
     }
 
     private static Machine holder(Scene scene) {
-        return scene.cluster.machine(scene.front.engine.node().placement(TABLE).holders().getFirst());
+        return scene.cluster.machine(
+                scene.front.engine.node().placement(TABLE).holders().getFirst());
     }
 
     /** All others crash, and it reaches everything but the pointer service. */
     private static void leaveOnly(Scene scene, Machine survivor) {
-        scene.cluster.machines.stream().filter(machine -> !machine.equals(survivor)).forEach(Machine::crash);
+        scene.cluster.machines.stream()
+                .filter(machine -> !machine.equals(survivor))
+                .forEach(Machine::crash);
         scene.outside.sleep(1000);
         scene.reconnect(survivor);
         cutAllFromThePointers(scene);
@@ -183,8 +189,8 @@ class StrandedNodesTest {
     private static Machine restartWithoutTheMap(Scene scene) {
         Machine machine = scene.cluster.machine("serve-1");
         machine.crash();
-machine.proof = new FakeProof();
-scene.network.cut(machine.id, Network.POINTER);
+        machine.proof = new FakeProof();
+        scene.network.cut(machine.id, Network.POINTER);
         machine.start();
         scene.outside.sleep(2500);
         return machine;

@@ -1,6 +1,5 @@
 package almanac.server.backup;
 
-import almanac.engine.catalog.ServingRun;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
@@ -14,6 +13,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Restarting;
+import almanac.engine.catalog.ServingRun;
 import almanac.engine.clean.Sweep;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Upload;
@@ -51,7 +51,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             Restarting.FAMILY,
             FolderTag.FAMILY,
             StoreRun.FAMILY,
-ServingRun.FAMILY,
+            ServingRun.FAMILY,
             Runs.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,

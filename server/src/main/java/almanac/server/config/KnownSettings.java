@@ -70,6 +70,11 @@ public final class KnownSettings {
                     "With `sdk`, keys come from the AWS SDK's usual providers, such as a profile or a role, and are renewed."),
             new Setting("stall_seconds", number(1, 86_400), "60", "The longest pause in a request's body."),
             new Setting(
+                    "archive_classes_seconds",
+                    number(0, 86_400),
+                    "600",
+                    "After this long, or up to twice as long, a node archives its classes so that it starts sooner. 0 is never."),
+            new Setting(
                     "stop_notice_seconds",
                     number(0, 3600),
                     "10",

@@ -9,6 +9,7 @@ import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import java.io.Closeable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class NodeMain {
             Ports.requireFree(node);
             AutoCloseable running = RunningNode.start(cluster, node.id());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
+            ClassArchive.makeAfter(Duration.ofSeconds(cluster.setting("archive_classes_seconds", 600)));
             new CountDownLatch(1).await();
         }
     }

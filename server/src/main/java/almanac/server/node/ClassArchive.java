@@ -1,0 +1,155 @@
+package almanac.server.node;
+
+import almanac.engine.core.Sha256;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Threads;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's classes, parsed and verified, in a file that its next JVM maps. That nearly halves the processor time of a start.
+ * An archive fits only one JVM and one build, so each node makes its own: a process without one lists the classes that it
+ * loads, and after a while has another JVM archive them. See journal/start-up.md.
+ */
+public final class ClassArchive {
+
+    private static final String DESTINATION = "almanac.classes";
+    private static final String LIST = "loaded";
+
+    /** An archive takes about 70 MB, which a disk that is nearly full needs for more. */
+    private static final long LEAST_FREE_BYTES = 2L << 30;
+
+    private ClassArchive() {}
+
+    /** What a JVM with these other options needs to use the node's archive, or else to make one. */
+    public static List<String> options(Path nodeFolder, String classPath, List<String> others) {
+        Path folder = nodeFolder.toAbsolutePath().resolve("classes");
+        List<File> jars =
+                Stream.of(classPath.split(File.pathSeparator)).map(File::new).toList();
+        // The JVM archives no folder of classes, and reads these characters in a path as a list or a pattern.
+        if (!jars.stream().allMatch(File::isFile) || folder.toString().matches(".*[:%].*")) {
+            return List.of();
+        }
+        String fit = fingerprint(jars, others);
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                // The JVM would crash on a damaged one, at every start.
+                String name = file.getFileName().toString();
+                if (name.startsWith(fit) && name.equals(fit + checksum(file))) {
+                    return List.of("-XX:SharedArchiveFile=" + file);
+                }
+            }
+        } catch (IOException _) {
+            // There is none yet, or it can't be read.
+        }
+        try {
+            Disk.createPrivateFolder(nodeFolder);
+        } catch (IOException _) {
+            // The node will say what is wrong with its folder.
+            return List.of();
+        }
+        return List.of("-XX:DumpLoadedClassList=" + listBeside(folder), "-D" + DESTINATION + "=" + folder.resolve(fit));
+    }
+
+    /** If this process lists its classes, archives them after that long, or up to twice as long so that nodes take turns. */
+    static void makeAfter(Duration delay) {
+        String destination = System.getProperty(DESTINATION);
+        if (destination == null || delay.isZero()) {
+            return;
+        }
+        Logger log = LoggerFactory.getLogger(ClassArchive.class);
+        Threads.yielding("class-archive")
+                .newThread(() -> {
+                    try {
+                        Thread.sleep(
+                                delay.plusMillis(ThreadLocalRandom.current().nextLong(delay.toMillis())));
+                        make(Path.of(destination));
+                    } catch (IOException | InterruptedException e) {
+                        log.info("This node's next start will have no archive of its classes: {}", e.toString());
+                    }
+                })
+                .start();
+    }
+
+    private static void make(Path destination) throws IOException, InterruptedException {
+        Path folder = Files.createDirectories(destination.resolveSibling(""));
+        empty(folder);
+        if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+            throw new IOException("the disk is nearly full");
+        }
+        // The JVM may be in the middle of a line.
+        String listed = Files.readString(listBeside(folder));
+        Path list = Files.writeString(folder.resolve(LIST), listed.substring(0, listed.lastIndexOf('\n') + 1));
+        Path draft = folder.resolve("draft");
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(layoutOptions(ManagementFactory.getRuntimeMXBean().getInputArguments()));
+        command.addAll(List.of("-Xshare:dump", "-XX:SharedClassListFile=" + list, "-XX:SharedArchiveFile=" + draft));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+        Path output = folder.resolve("output");
+        ProcessBuilder dump =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
+        // They are among this JVM's arguments, and may name agents or ports.
+        dump.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        if (dump.start().waitFor() != 0) {
+            throw new IOException("Java could not make it; see " + output);
+        }
+        publish(draft, destination);
+        Files.delete(list);
+        Files.delete(output);
+    }
+
+    static Path publish(Path draft, Path destination) throws IOException {
+return Files.move(draft, Path.of(destination + checksum(draft)), StandardCopyOption.ATOMIC_MOVE);
+}
+
+private static Path listBeside(Path folder) {
+        return folder.resolveSibling("classes.list");
+    }
+
+    private static void empty(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    /** Those that decide how objects are laid out, in which an archive and its user must agree. */
+    private static List<String> layoutOptions(List<String> options) {
+        return options.stream()
+                .filter(option -> option.matches("-Xmx.*|--enable-native-access.*|-XX:[+-]Use(\\w+GC|Comp\\w+)"))
+                .toList();
+    }
+
+    private static String fingerprint(List<File> jars, List<String> options) {
+        List<String> parts = new ArrayList<>(layoutOptions(options));
+        parts.addAll(List.of(System.getProperty("java.home"), System.getProperty("java.vm.version")));
+        jars.forEach(jar -> parts.add(jar + " " + jar.length() + " " + jar.lastModified()));
+        return HexFormat.of().formatHex(Sha256.of(String.join("\n", parts)), 0, 8);
+    }
+
+    private static String checksum(Path file) throws IOException {
+        CRC32C crc = new CRC32C();
+        try (InputStream in = new CheckedInputStream(Files.newInputStream(file), crc)) {
+            in.transferTo(OutputStream.nullOutputStream());
+        }
+        return "-" + Long.toHexString(crc.getValue()) + ".jsa";
+    }
+}
