@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 record DoubleFaults(Scene scene) {
     private static final Duration READY_LIMIT = Duration.ofMinutes(1);
 
-    /** A process beside the gap must come back with its own disk. With an old one it waits, and nothing may be lost. */
+    private static final String BORROWED = "has borrowed the map";
+
+/** A process beside the gap must come back with its own disk. With an old one it waits, and nothing may be lost. */
     void besideLost() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         Node restarted = scene.oneOf("pointer", "store");
@@ -67,7 +69,8 @@ record DoubleFaults(Scene scene) {
         new Faults(scene).make(Kind.KILL_MOST, nodes.subList(0, Math.max(2, 3 * nodes.size() / 4)));
     }
 
-    void restartCopyInOutage() throws IOException, InterruptedException {
+    /** All copies restart, and must then answer from their own disks. */
+void restartCopyInOutage() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         List<Node> down =
                 local.cluster().withRole(local.s3().isPresent() ? "pointer" : scene.pick(List.of("pointer", "store")));
@@ -75,12 +78,28 @@ record DoubleFaults(Scene scene) {
         serving.removeAll(down);
         long start = scene.nowMicros();
         local.kill(down);
-        if (!serving.isEmpty()) {
-            Node restarted = scene.pick(serving);
-            local.kill(List.of(restarted));
-            local.start(restarted);
-        }
-        scene.sleep(15_000, 20_000);
+        // Some node must live on with the whole map, and the copies need a moment to see that the store is down.
+boolean hasLender = !down.containsAll(local.cluster().withRole("commit"));
+List<Node> restarted = hasLender || serving.isEmpty() ? serving : List.of(scene.pick(serving));
+long borrowed = local.countLogLines("serve", BORROWED);
+scene.sleep(6000, 8000);
+local.kill(restarted);
+for (Node node : restarted) {
+local.start(node);
+}
+long deadline = System.nanoTime() + READY_LIMIT.toNanos();
+while (hasLender && local.countLogLines("serve", BORROWED) < borrowed + restarted.size()) {
+if (System.nanoTime() - deadline > 0) {
+throw new BrokenClusterException("a restarted serving node borrows no map");
+}
+Thread.sleep(200);
+}
+scene.sleep(5000, 6000);
+long loaded = scene.nowMicros();
+scene.sleep(6000, 10_000);
+if (hasLender) {
+scene.note("restarted-in-outage", restarted, loaded);
+}
         for (Node node : down) {
             local.start(node);
         }

@@ -27,6 +27,7 @@ final class Outages {
             "pointers-down",
             "pointers-frozen",
             "stores-down",
+"restarted-in-outage",
             "damage-copy",
             "stream-damage-copy",
             "stream-damage-builder",
@@ -80,6 +81,7 @@ final class Outages {
             }
         }
         reportStalls(faults, calls, report);
+Delays.report(faults, calls, report);
     }
 
     /**
