@@ -16,7 +16,7 @@ record DoubleFaults(Scene scene) {
 
     private static final String BORROWED = "has borrowed the map";
 
-/** A process beside the gap must come back with its own disk. With an old one it waits, and nothing may be lost. */
+    /** A process beside the gap must come back with its own disk. With an old one it waits, and nothing may be lost. */
     void besideLost() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         Node restarted = scene.oneOf("pointer", "store");
@@ -70,7 +70,7 @@ record DoubleFaults(Scene scene) {
     }
 
     /** All copies restart, and must then answer from their own disks. */
-void restartCopyInOutage() throws IOException, InterruptedException {
+    void restartCopyInOutage() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         List<Node> down =
                 local.cluster().withRole(local.s3().isPresent() ? "pointer" : scene.pick(List.of("pointer", "store")));
@@ -79,27 +79,27 @@ void restartCopyInOutage() throws IOException, InterruptedException {
         long start = scene.nowMicros();
         local.kill(down);
         // Some node must live on with the whole map, and the copies need a moment to see that the store is down.
-boolean hasLender = !down.containsAll(local.cluster().withRole("commit"));
-List<Node> restarted = hasLender || serving.isEmpty() ? serving : List.of(scene.pick(serving));
-long borrowed = local.countLogLines("serve", BORROWED);
-scene.sleep(6000, 8000);
-local.kill(restarted);
-for (Node node : restarted) {
-local.start(node);
-}
-long deadline = System.nanoTime() + READY_LIMIT.toNanos();
-while (hasLender && local.countLogLines("serve", BORROWED) < borrowed + restarted.size()) {
-if (System.nanoTime() - deadline > 0) {
-throw new BrokenClusterException("a restarted serving node borrows no map");
-}
-Thread.sleep(200);
-}
-scene.sleep(5000, 6000);
-long loaded = scene.nowMicros();
-scene.sleep(6000, 10_000);
-if (hasLender) {
-scene.note("restarted-in-outage", restarted, loaded);
-}
+        boolean hasLender = !down.containsAll(local.cluster().withRole("commit"));
+        List<Node> restarted = hasLender || serving.isEmpty() ? serving : List.of(scene.pick(serving));
+        long borrowed = local.countLogLines("serve", BORROWED);
+        scene.sleep(6000, 8000);
+        local.kill(restarted);
+        for (Node node : restarted) {
+            local.start(node);
+        }
+        long deadline = System.nanoTime() + READY_LIMIT.toNanos();
+        while (hasLender && local.countLogLines("serve", BORROWED) < borrowed + restarted.size()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new BrokenClusterException("a restarted serving node borrows no map");
+            }
+            Thread.sleep(200);
+        }
+        scene.sleep(5000, 6000);
+        long loaded = scene.nowMicros();
+        scene.sleep(6000, 10_000);
+        if (hasLender) {
+            scene.note("restarted-in-outage", restarted, loaded);
+        }
         for (Node node : down) {
             local.start(node);
         }

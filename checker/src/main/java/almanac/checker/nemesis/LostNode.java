@@ -15,9 +15,9 @@ record LostNode(Scene scene, String role) {
     private static final Duration HEALING_LIMIT = Duration.ofMinutes(3);
 
     private static final Duration QUIET = Duration.ofSeconds(5);
-private static final String STEP = "The members have changed";
+    private static final String STEP = "The members have changed";
 
-void run() throws IOException, InterruptedException {
+    void run() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         Node lost = role.equals("pointer") ? leader() : scene.oneOf(role);
         String roles = String.join(",", lost.roles());
@@ -56,44 +56,46 @@ void run() throws IOException, InterruptedException {
     }
 
     /** The leader logs each step. Then it, or another node of the lost one's role, is paused or restarted. */
-private void strikeAfterEachStep(Node lost, List<Node> others) throws IOException, InterruptedException {
-LocalCluster local = scene.local();
-long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
-long steps = local.countLogLines("pointer", STEP);
-Thread.sleep(Duration.ofSeconds(REPLACE_AFTER_SECONDS - 2));
-long quietUntil = System.nanoTime() + QUIET.toNanos();
-Node leader = local.pointerLeader().orElse(others.getFirst());
-while (System.nanoTime() - deadline < 0) {
-long now = local.countLogLines("pointer", STEP);
-if (now > steps) {
-steps = now;
-strike(scene.random().nextBoolean() ? leader : scene.pick(others));
-quietUntil = System.nanoTime() + QUIET.toNanos();
-} else if (System.nanoTime() - quietUntil > 0) {
-// With a node frozen each of these takes a second, in which a step would go by.
-if (local.membershipOf(lost, others.getFirst()).equals("replaced")) {
-return;
-}
-leader = local.pointerLeader().orElse(leader);
-quietUntil = System.nanoTime() + QUIET.toNanos();
-}
-Thread.sleep(50);
-}
-}
+    private void strikeAfterEachStep(Node lost, List<Node> others) throws IOException, InterruptedException {
+        LocalCluster local = scene.local();
+        long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
+        long steps = local.countLogLines("pointer", STEP);
+        Thread.sleep(Duration.ofSeconds(REPLACE_AFTER_SECONDS - 2));
+        long quietUntil = System.nanoTime() + QUIET.toNanos();
+        Node leader = local.pointerLeader().orElse(others.getFirst());
+        while (System.nanoTime() - deadline < 0) {
+            long now = local.countLogLines("pointer", STEP);
+            if (now > steps) {
+                steps = now;
+                strike(scene.random().nextBoolean() ? leader : scene.pick(others));
+                quietUntil = System.nanoTime() + QUIET.toNanos();
+            } else if (System.nanoTime() - quietUntil > 0) {
+                // With a node frozen each of these takes a second, in which a step would go by.
+                if (local.membershipOf(lost, others.getFirst()).equals("replaced")) {
+                    return;
+                }
+                leader = local.pointerLeader().orElse(leader);
+                quietUntil = System.nanoTime() + QUIET.toNanos();
+            }
+            Thread.sleep(50);
+        }
+    }
 
-private void strike(Node victim) throws IOException, InterruptedException {
-if (scene.random().nextInt(3) == 0) {
-new Faults(scene).make(Kind.PAUSE, List.of(victim));
-return;
-}
-long start = scene.nowMicros();
-scene.local().kill(List.of(victim));
-scene.local().start(victim);
-await(victim.id() + " is ready again in the midst of a replacement", () -> scene.local().isReady(victim));
-scene.note("restart-in-replacement", List.of(victim), start);
-}
+    private void strike(Node victim) throws IOException, InterruptedException {
+        if (scene.random().nextInt(3) == 0) {
+            new Faults(scene).make(Kind.PAUSE, List.of(victim));
+            return;
+        }
+        long start = scene.nowMicros();
+        scene.local().kill(List.of(victim));
+        scene.local().start(victim);
+        await(
+                victim.id() + " is ready again in the midst of a replacement",
+                () -> scene.local().isReady(victim));
+        scene.note("restart-in-replacement", List.of(victim), start);
+    }
 
-private Node leader() {
+    private Node leader() {
         return scene.local().pointerLeader().orElseGet(() -> scene.oneOf("pointer"));
     }
 

@@ -34,17 +34,28 @@ final class Delays {
         // Only the client library goes round a node that is down.
         NavigableSet<Long> slowLookups = slowSeconds(
                 calls.stream()
-                        .filter(call -> call.request() instanceof Request.Lookup lookup && lookup.minVersion() == 0 && lookup.route().throughLibrary())
+                        .filter(call -> call.request() instanceof Request.Lookup lookup
+                                && lookup.minVersion() == 0
+                                && lookup.route().throughLibrary())
                         .map(List::of),
                 LOOKUP_MICROS);
         long lastSecond = calls.stream().mapToLong(Call::startMicros).max().orElse(0) / SECOND_MICROS;
-        List<Fault> inOrder = faults.stream().sorted(Comparator.comparingLong(Fault::startMicros)).toList();
+        List<Fault> inOrder = faults.stream()
+                .sorted(Comparator.comparingLong(Fault::startMicros))
+                .toList();
         for (int index = 0; index < inOrder.size(); index++) {
             Fault fault = inOrder.get(index);
             long from = fault.startMicros() / SECOND_MICROS;
-            long until = Math.max(from, index + 1 < inOrder.size() ? inOrder.get(index + 1).startMicros() / SECOND_MICROS : lastSecond);
-            report.remark("Of %d s from %s %s, edits were slow in %d and lookups in %d".formatted(
-                    until - from, fault.kind(), fault.nodes(), slowEdits.subSet(from, until).size(), slowLookups.subSet(from, until).size()));
+            long until = Math.max(
+                    from,
+                    index + 1 < inOrder.size() ? inOrder.get(index + 1).startMicros() / SECOND_MICROS : lastSecond);
+            report.remark("Of %d s from %s %s, edits were slow in %d and lookups in %d"
+                    .formatted(
+                            until - from,
+                            fault.kind(),
+                            fault.nodes(),
+                            slowEdits.subSet(from, until).size(),
+                            slowLookups.subSet(from, until).size()));
         }
     }
 

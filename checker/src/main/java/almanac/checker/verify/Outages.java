@@ -27,7 +27,7 @@ final class Outages {
             "pointers-down",
             "pointers-frozen",
             "stores-down",
-"restarted-in-outage",
+            "restarted-in-outage",
             "damage-copy",
             "stream-damage-copy",
             "stream-damage-builder",
@@ -81,7 +81,7 @@ final class Outages {
             }
         }
         reportStalls(faults, calls, report);
-Delays.report(faults, calls, report);
+        Delays.report(faults, calls, report);
     }
 
     /**

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.Shelf;
+import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.Residence;
+import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
@@ -13,6 +17,9 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.rows.StripeSet;
 import almanac.format.view.TableView;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -24,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** All that a small copy holds, as one array for the {@link Shelf}. It starts with a label, by which a later
+/** All that a copy holds but its mapped files, as one array for the {@link Shelf}. It starts with a label, by which a later
  * process knows whether it is still current. */
 record Bundles(CopyFiles from) {
     /** With the references and the base, this stays within what the shelf takes. */
@@ -51,30 +58,58 @@ record Bundles(CopyFiles from) {
         }
     }
 
-    private record Bundled(FileRef file, byte[] bytes) {}
+    /** @param maySleep whether the copy {@link #fits} */
+    record Current(Versioned<Pointer> pointer, boolean maySleep) {}
+
+    /** One without bytes is mapped. */
+    private record Bundled(FileRef file, byte @Nullable [] bytes) {}
 
     private record BundledLayer(Layer.Kind kind, List<Bundled> files) {}
 
     /** Large files are on the disk anyway, and beside them a copy's heap counts for little. Any thread. */
     static boolean fits(CopyState.Loaded loaded) {
-        return loaded.parts().stream().allMatch(part -> part.files().isSpilled()) && bytesOf(loaded) <= MOST_FILE_BYTES;
+        return loaded.parts().stream().allMatch(part -> part.files().isSpilled()) && fitsButForMappedFiles(loaded);
+    }
+
+    static boolean fitsButForMappedFiles(CopyState.Loaded loaded) {
+        return bytesOf(loaded) <= MOST_FILE_BYTES;
+    }
+
+    private static boolean isMapped(KeyedFile file) {
+        return file.pages() instanceof Residence own && !own.isSpilled();
     }
 
     static long bytesOf(CopyState.Loaded loaded) {
-        return loaded.files().keySet().stream().mapToLong(FileRef::length).sum()
+        return loaded.files().entrySet().stream()
+                        .filter(file -> !isMapped(file.getValue()))
+                        .mapToLong(file -> file.getKey().length())
+                        .sum()
                 + loaded.base().storedBytes();
     }
 
-    /** The present pointer of a bundle's table, or null unless the bundle is of that one. */
-    static @Nullable Versioned<Pointer> pointerOf(
-            byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
+    /** Null unless the bundle is of its table's present pointer. */
+    static @Nullable Current ifCurrent(byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
         Decoder in = new Decoder(bundle);
         if (in.number() != FORMAT_VERSION) {
             return null;
         }
         Label label = Label.decode(in);
         Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
-        return pointer != null && label.equals(Label.of(pointer)) ? pointer : null;
+        return pointer != null && label.equals(Label.of(pointer)) ? new Current(pointer, in.flag()) : null;
+    }
+
+    /** Those that can't be bundled leave the list. A lookup will find their damage. */
+    static <T> List<byte[]> ofAll(List<T> batch, Function<T, byte[]> bundler) {
+        List<byte[]> bundles = new ArrayList<>();
+        batch.removeIf(copy -> {
+            try {
+                byte[] bundle = bundler.apply(copy);
+                return bundle.length > Shelf.MAX_BYTES || !bundles.add(bundle);
+            } catch (CorruptFileException | InternalError damage) {
+                return true;
+            }
+        });
+        return bundles;
     }
 
     /** For a thread that may wait for the disk. */
@@ -83,12 +118,15 @@ record Bundles(CopyFiles from) {
         loaded.files().forEach((name, file) -> names.put(file, name));
         Encoder out = new Encoder().number(FORMAT_VERSION);
         Label.of(pointer).encode(out);
-        out.number(loaded.view().hash().seed());
+        out.flag(fits(loaded)).number(loaded.view().hash().seed());
         loaded.base().encode(out);
         return out.list(loaded.view().layers(), (layer, _) -> {
                     out.number(layer.kind().ordinal()).list(List.of(layer.files()), (file, _) -> {
                         requireNonNull(names.get(file)).encode(out);
-                        out.bytes(file.toArray());
+                        out.flag(isMapped(file));
+                        if (!isMapped(file)) {
+                            out.bytes(file.toArray());
+                        }
                     });
                 })
                 .toBytes();
@@ -97,22 +135,48 @@ record Bundles(CopyFiles from) {
     /** Tasks only. It acquires the files as a load does. */
     CopyState.Loaded open(byte[] bundle, long generation, long version) {
         Decoder in = new Decoder(bundle);
-        Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table"));
+        TableName table = TableName.parse(
+                Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table")).table());
+        var _ = in.flag();
         KeyHash hash = new KeyHash(in.number());
         HeldBase base = HeldBase.decode(from.scheduler(), from.keyed(), in);
         List<BundledLayer> layers = in.list(_ -> new BundledLayer(
-                Layer.Kind.values()[in.count()], in.list(_ -> new Bundled(FileRef.decode(in), in.bytes()))));
+                Layer.Kind.values()[in.count()],
+                in.list(_ -> new Bundled(FileRef.decode(in), in.flag() ? null : in.bytes()))));
         List<Bundled> all =
                 layers.stream().flatMap(layer -> layer.files().stream()).toList();
-        all.forEach(one -> one.file().verify(MemorySegment.ofArray(one.bytes())));
+        for (Bundled one : all) {
+            if (one.bytes() != null) {
+                one.file().verify(MemorySegment.ofArray(one.bytes()));
+            }
+        }
         Map<FileRef, CompletableFuture<KeyedFile>> opening = new LinkedHashMap<>();
-        all.forEach(one ->
-                opening.computeIfAbsent(one.file(), file -> from.keyed().acquire(file, one.bytes())));
+        all.forEach(one -> opening.computeIfAbsent(
+                one.file(),
+                file -> one.bytes() == null
+                        ? from.keyed().acquire(file, MappedFiles.Route.STORE)
+                        : from.keyed().acquire(file, one.bytes())));
+        RowSet set = base.get().file().rowSet();
+        StripeSet stripes = set.isEmpty() ? StripeSet.NONE : from.share().of(table, set);
+        CompletableFuture<IndexedRows> indexing = set.isEmpty()
+                ? null
+                : from.sets()
+                        .acquire(
+                                set,
+                                stripes,
+                                hash,
+                                OpenRowSets.Partners.NONE,
+                                () -> from.routes().plan(table, set.files()));
+        IndexedRows rows;
         Map<FileRef, KeyedFile> files = new HashMap<>();
         try {
             opening.forEach((file, open) -> files.put(file, from.scheduler().await(open)));
+            rows = indexing == null ? null : from.scheduler().await(indexing);
         } catch (RuntimeException e) {
             opening.keySet().forEach(from.keyed()::release);
+            if (indexing != null) {
+                from.sets().release(set, stripes);
+            }
             throw e;
         }
         List<OpenLayer> open = new ArrayList<>();
@@ -121,7 +185,7 @@ record Bundles(CopyFiles from) {
                     layer.kind(),
                     layer.files().stream().map(one -> files.get(one.file())).toArray(KeyedFile[]::new)));
         }
-        TableView view = from.ranges().complete(new TableView(version, base::schema, hash, open, null), null);
+        TableView view = from.ranges().complete(new TableView(version, base::schema, hash, open, rows), null);
         return from.loaded(generation, view, base, files);
     }
 }

@@ -11,7 +11,6 @@ import almanac.engine.port.Shelf;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Signal;
 import almanac.engine.task.Tasks;
-import almanac.format.bytes.CorruptFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,8 +38,8 @@ final class Dormancy {
     private static final long ROUND_MILLIS = 5000;
     private static final long CROWDED_MILLIS = 200;
     private static final long ROOM_MILLIS = 1000;
-    private static final int BATCH_COPIES = 500;
-    private static final int BATCH_BYTES = 2 << 20;
+    static final int BATCH_COPIES = 500;
+    static final int BATCH_BYTES = 2 << 20;
     private static final int MOST_REMEMBERED_READS = 20_000;
     private static final int WAKES_AT_ONCE = 16;
 
@@ -92,22 +91,29 @@ final class Dormancy {
      * it put others away.
      *
      * @param wanted gives the pointer at which this node should have a table, if it should
+     * @return those from the {@link Reserve} that are too large to sleep, and must be woken at once
      */
-    void start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
+    List<TableName> start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
+        List<TableName> large = new ArrayList<>();
         Tasks.attempt("read the idle copies", () -> {
-            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null)) {}
+            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null, large)) {}
         });
         keepPuttingAway();
+        new Reserve(disk, files, copies).start();
+        return large;
     }
 
-    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
+    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> large) {
         List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit());
         for (Shelf.Kept kept : some) {
-            Versioned<Pointer> pointer = Bundles.pointerOf(kept.thing(), wanted);
-            if (pointer == null) {
+            Bundles.Current current = Bundles.ifCurrent(kept.thing(), wanted);
+            if (current == null) {
                 disk.shelf().erase(kept.slot());
             } else {
-                add(pointer, kept.slot());
+                add(current.pointer(), kept.slot());
+                if (!current.maySleep()) {
+                    large.add(TableName.parse(current.pointer().name()));
+                }
             }
         }
         return !some.isEmpty();
@@ -228,7 +234,10 @@ final class Dormancy {
         if (batch.isEmpty()) {
             return;
         }
-        List<byte[]> bundles = scheduler.await(disk.waits().readElsewhere(() -> bundle(batch)));
+        List<byte[]> bundles = scheduler.await(disk.waits()
+                .readElsewhere(() -> Bundles.ofAll(
+                        batch,
+                        leaving -> Bundles.of(leaving.pointer(), leaving.idle().loaded()))));
         long[] slots = scheduler.await(disk.shelf().put(bundles));
         for (int index = 0; index < slots.length; index++) {
             Idle idle = batch.get(index).idle();
@@ -251,20 +260,6 @@ final class Dormancy {
     private void add(Versioned<Pointer> pointer, long slot) {
         sleepers.put(
                 pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), slot));
-    }
-
-    /** Those that can't be bundled leave the list. A lookup will find their damage. */
-    private static List<byte[]> bundle(List<Leaving> batch) {
-        List<byte[]> bundles = new ArrayList<>();
-        batch.removeIf(leaving -> {
-            try {
-                byte[] bundle = Bundles.of(leaving.pointer(), leaving.idle().loaded());
-                return bundle.length > Shelf.MAX_BYTES || !bundles.add(bundle);
-            } catch (CorruptFileException | InternalError damage) {
-                return true;
-            }
-        });
-        return bundles;
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -124,7 +124,8 @@ final class Follower {
 
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
-        dormancy.start(name -> holders.all(name).contains(self) ? existing(name) : null);
+        dormancy.start(name -> holders.all(name).contains(self) ? existing(name) : null)
+                .forEach(this::wake);
         Iterator<Copy> all = holders.tablesOf(self)
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))

@@ -17,6 +17,8 @@ import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A serving node that starts while it can't reach the pointer service. */
 class StrandedNodesTest {
@@ -87,6 +89,27 @@ class StrandedNodesTest {
                             .stale())
                     .isFalse();
             scene.settle();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyCopyRestartsWithoutTheStoreAndAnswersFromItsDisk(boolean isLarge) {
+        Scene.withLateUndos(isLarge, scene -> {
+            scene.replace("", file(20, "1"));
+            long version = scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+            cutAllFromThePointers(scene);
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
+
+            for (int round = 0; round < 2; round++) {
+                scene.cluster.machines.forEach(machine -> scene.cluster.objects.outOfReachOf.add(machine.life));
+                scene.outside.sleep(2000);
+                scene.cluster.with(Role.SERVE).forEach(StrandedNodesTest::restart);
+                scene.outside.sleep(6000);
+
+                assertThat(lookUp(scene, holder(scene), TABLE, 0).version()).isEqualTo(version);
+            }
         });
     }
 

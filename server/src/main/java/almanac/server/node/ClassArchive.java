@@ -116,10 +116,10 @@ public final class ClassArchive {
     }
 
     static Path publish(Path draft, Path destination) throws IOException {
-return Files.move(draft, Path.of(destination + checksum(draft)), StandardCopyOption.ATOMIC_MOVE);
-}
+        return Files.move(draft, Path.of(destination + checksum(draft)), StandardCopyOption.ATOMIC_MOVE);
+    }
 
-private static Path listBeside(Path folder) {
+    private static Path listBeside(Path folder) {
         return folder.resolveSibling("classes.list");
     }
 

@@ -32,6 +32,7 @@ class ClassArchiveTest {
     }
 
     private List<String> options(String collector) {
-        return ClassArchive.options(folder.resolve("node"), folder.resolve("a.jar").toString(), List.of(collector));
+        return ClassArchive.options(
+                folder.resolve("node"), folder.resolve("a.jar").toString(), List.of(collector));
     }
 }

@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
 
-@Test
-void patienceGrowsWithRecentElectionsAndReturnsAfterThem() {
-Succession.Unrest unrest = new Succession.Unrest();
+    @Test
+    void patienceGrowsWithRecentElectionsAndReturnsAfterThem() {
+        Succession.Unrest unrest = new Succession.Unrest();
 
-assertThat(unrest.after(7, 0)).isZero();
-assertThat(unrest.after(8, 1000)).isEqualTo(1);
-assertThat(unrest.after(9, 2000)).isEqualTo(2);
-assertThat(unrest.after(9, 3000)).isEqualTo(2);
-assertThat(unrest.after(9, 30_000)).isZero();
-}
+        assertThat(unrest.after(7, 0)).isZero();
+        assertThat(unrest.after(8, 1000)).isEqualTo(1);
+        assertThat(unrest.after(9, 2000)).isEqualTo(2);
+        assertThat(unrest.after(9, 3000)).isEqualTo(2);
+        assertThat(unrest.after(9, 30_000)).isZero();
+    }
 
     @Test
     void onlyTheDesertedFollowerWithTheLongestLogStands() {

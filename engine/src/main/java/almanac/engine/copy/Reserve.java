@@ -1,0 +1,88 @@
+package almanac.engine.copy;
+
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.task.Tasks;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * While the store is down, keeps the copies that are awake on the shelf too. Their small files are otherwise only on the heap, and a
+ * next process could get them nowhere. No pointer moves meanwhile, so each is written once. Tasks only.
+ */
+final class Reserve {
+    private static final long PAUSE_MILLIS = 500;
+
+    private record Held(Copy copy, Versioned<Pointer> pointer, CopyState.Loaded loaded) {}
+
+    private record Kept(long generation, long slot) {}
+
+    private final MappedFiles disk;
+    private final CopyFiles files;
+    private final HeldCopies copies;
+    private final Map<Copy, Kept> kept = new LinkedHashMap<>();
+    private boolean wasDown;
+
+    Reserve(MappedFiles disk, CopyFiles files, HeldCopies copies) {
+        this.disk = disk;
+        this.files = files;
+        this.copies = copies;
+    }
+
+    /** After the shelf has given what it inherited. */
+    void start() {
+        Tasks.repeat(files.scheduler(), "keep copies for a restart", PAUSE_MILLIS, () -> {
+            boolean isDown = !files.store().seemsUp();
+            boolean isStillDown = isDown && wasDown;
+            wasDown = isDown;
+            kept.entrySet().removeIf(entry -> {
+                boolean isOver = !isDown
+                        || entry.getKey().generation() != entry.getValue().generation();
+                if (isOver) {
+                    disk.shelf().erase(entry.getValue().slot());
+                }
+                return isOver;
+            });
+            if (isStillDown) {
+                keepTheRest();
+            }
+        });
+    }
+
+    private void keepTheRest() {
+        List<Held> batch = new ArrayList<>();
+        long bytes = 0;
+        for (Copy copy : List.copyOf(copies.all())) {
+            CopyState.Loaded loaded = copy.loaded();
+            if (loaded != null
+                    && copy.wanted != null
+                    && copy.wanted.generation() == loaded.generation()
+                    && !kept.containsKey(copy)
+                    && Bundles.fitsButForMappedFiles(loaded)) {
+                batch.add(new Held(copy, copy.wanted, loaded));
+                bytes += Bundles.bytesOf(loaded);
+            }
+            if (batch.size() == Dormancy.BATCH_COPIES || bytes >= Dormancy.BATCH_BYTES) {
+                keep(batch);
+                batch = new ArrayList<>();
+                bytes = 0;
+            }
+        }
+        if (!batch.isEmpty()) {
+            keep(batch);
+        }
+    }
+
+    private void keep(List<Held> batch) {
+        List<byte[]> bundles = files.scheduler()
+                .await(disk.waits()
+                        .readElsewhere(() -> Bundles.ofAll(batch, held -> Bundles.of(held.pointer(), held.loaded()))));
+        long[] slots = files.scheduler().await(disk.shelf().put(bundles));
+        for (int index = 0; index < slots.length; index++) {
+            kept.put(batch.get(index).copy(), new Kept(batch.get(index).loaded().generation(), slots[index]));
+        }
+    }
+}
