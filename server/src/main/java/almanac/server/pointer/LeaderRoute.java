@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import java.util.concurrent.TimeoutException;
 import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
@@ -116,7 +117,8 @@ final class LeaderRoute {
             call.lastFailure = String.valueOf(result.cause().getMessage());
             if (target.equals(call.sentTo)) {
                 call.sentTo = null;
-                if (target.equals(leader) && open.contains(call)) {
+                // One that is only late still leads until another does. Starved, it might answer no search in time.
+if (target.equals(leader) && open.contains(call) && !(result.cause() instanceof TimeoutException)) {
                     leader = null;
                 }
             }
