@@ -130,10 +130,11 @@ public final class Engine {
         committer = node.members().with(Role.COMMIT).contains(node.id())
                 ? new Committer(node, history, budget, quotas)
                 : null;
+        resumption = new Resumption(node, revocations, budget, proof);
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         elders = new Elders(node, tokens, revocations);
-        resumption = new Resumption(node, revocations, budget, proof);
+
         lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
@@ -159,7 +160,8 @@ public final class Engine {
                 new CopyRanges(scheduler, node.workspace(), openFiles),
                 new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets),
                 node.fileRows());
-        return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, residences, files);
+        return new Copies(
+                node.id(), node.settings(), node.catalog(), node.holders(), disk, residences, files, resumption);
     }
 
     private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {

@@ -58,8 +58,8 @@ record Bundles(CopyFiles from) {
         }
     }
 
-    /** @param maySleep whether the copy {@link #fits} */
-    record Current(Versioned<Pointer> pointer, boolean maySleep) {}
+    /** A copy from the {@link Reserve} may be short of the pointer, or too large to sleep. */
+    record Current(Versioned<Pointer> pointer, long generation, long version, boolean fits) {}
 
     /** One without bytes is mapped. */
     private record Bundled(FileRef file, byte @Nullable [] bytes) {}
@@ -95,7 +95,9 @@ record Bundles(CopyFiles from) {
         }
         Label label = Label.decode(in);
         Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
-        return pointer != null && label.equals(Label.of(pointer)) ? new Current(pointer, in.flag()) : null;
+        return pointer != null && label.equals(Label.of(pointer))
+                ? new Current(pointer, in.number(), in.number(), in.flag())
+                : null;
     }
 
     /** Those that can't be bundled leave the list. A lookup will find their damage. */
@@ -118,7 +120,10 @@ record Bundles(CopyFiles from) {
         loaded.files().forEach((name, file) -> names.put(file, name));
         Encoder out = new Encoder().number(FORMAT_VERSION);
         Label.of(pointer).encode(out);
-        out.flag(fits(loaded)).number(loaded.view().hash().seed());
+        out.number(loaded.generation())
+                .number(loaded.view().version())
+                .flag(fits(loaded))
+                .number(loaded.view().hash().seed());
         loaded.base().encode(out);
         return out.list(loaded.view().layers(), (layer, _) -> {
                     out.number(layer.kind().ordinal()).list(List.of(layer.files()), (file, _) -> {
@@ -133,10 +138,12 @@ record Bundles(CopyFiles from) {
     }
 
     /** Tasks only. It acquires the files as a load does. */
-    CopyState.Loaded open(byte[] bundle, long generation, long version) {
+    CopyState.Loaded open(byte[] bundle) {
         Decoder in = new Decoder(bundle);
         TableName table = TableName.parse(
                 Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table")).table());
+        long generation = in.number();
+        long version = in.number();
         var _ = in.flag();
         KeyHash hash = new KeyHash(in.number());
         HeldBase base = HeldBase.decode(from.scheduler(), from.keyed(), in);

@@ -75,7 +75,8 @@ public final class Copies {
             Holders holders,
             MappedFiles disk,
             Residences residences,
-            CopyFiles files) {
+            CopyFiles files,
+            Standstills standstills) {
         this.residences = residences;
         this.self = self;
         this.settings = settings;
@@ -90,7 +91,7 @@ public final class Copies {
         this.cached = new CachedRows(disk.memory().rows());
         Loads loads = new Loads(
                 files, freshness, awaited, hot, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
-        this.dormancy = new Dormancy(disk, files, copies);
+        this.dormancy = new Dormancy(disk, files, copies, standstills);
         this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads, dormancy);
         this.reshares = new Reshares(catalog, copies, files, follower);
         this.readiness = new Readiness(disk);

@@ -70,6 +70,9 @@ public final class Copy {
     /** The newest version that this node passed on from another copy while loading. Its own answers mustn't go below. */
     public volatile long relayedVersion;
 
+    /** Voids its note in the {@link Standstills}. */
+    private @Nullable Runnable standstill;
+
     Copy(TableName name) {
         this.name = name;
     }
@@ -152,7 +155,16 @@ public final class Copy {
         become(CopyState.EMPTY);
     }
 
+    /** Voids any note that it had. */
+    void setStandstill(@Nullable Runnable voiding) {
+        if (standstill != null) {
+            standstill.run();
+        }
+        standstill = voiding;
+    }
+
     private void become(CopyState next) {
+        setStandstill(null);
         state = next;
         view = next instanceof CopyState.Loaded loaded ? loaded.view() : null;
     }

@@ -14,6 +14,7 @@ import almanac.engine.task.Tasks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,11 @@ final class Dormancy {
     private final MappedFiles disk;
     private final CopyFiles files;
     private final HeldCopies copies;
+    private final Standstills standstills;
+
+    /** Inherited copies that are short of their pointers, until they are roused. */
+    private final Set<TableName> laggards = new HashSet<>();
+
     private final Permits wakes;
     private final Signal changed = new Signal();
 
@@ -68,7 +74,8 @@ final class Dormancy {
     /** The copies that were too large to sleep, or loading, at the last look. */
     private int sleepless;
 
-    Dormancy(MappedFiles disk, CopyFiles files, HeldCopies copies) {
+    Dormancy(MappedFiles disk, CopyFiles files, HeldCopies copies, Standstills standstills) {
+        this.standstills = standstills;
         this.scheduler = files.scheduler();
         this.disk = disk;
         this.files = files;
@@ -91,32 +98,46 @@ final class Dormancy {
      * it put others away.
      *
      * @param wanted gives the pointer at which this node should have a table, if it should
-     * @return those from the {@link Reserve} that are too large to sleep, and must be woken at once
+     * @return those from the {@link Reserve} that may not sleep, and must be woken at once
      */
     List<TableName> start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
-        List<TableName> large = new ArrayList<>();
+        List<TableName> restless = new ArrayList<>();
         Tasks.attempt("read the idle copies", () -> {
-            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null, large)) {}
+            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null, restless)) {}
         });
         keepPuttingAway();
-        new Reserve(disk, files, copies).start();
-        return large;
+        new Reserve(disk, files, copies, standstills).start();
+        return restless;
     }
 
-    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> large) {
+    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> restless) {
         List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit());
         for (Shelf.Kept kept : some) {
             Bundles.Current current = Bundles.ifCurrent(kept.thing(), wanted);
             if (current == null) {
                 disk.shelf().erase(kept.slot());
             } else {
-                add(current.pointer(), kept.slot());
-                if (!current.maySleep()) {
-                    large.add(TableName.parse(current.pointer().name()));
-                }
+                inherit(current, kept.slot(), restless);
             }
         }
         return !some.isEmpty();
+    }
+
+    private void inherit(Bundles.Current current, long slot, List<TableName> restless) {
+        Versioned<Pointer> pointer = current.pointer();
+        boolean lags = current.generation() != pointer.generation();
+        if (lags || !current.fits()) {
+            TableName name = TableName.parse(pointer.name());
+            if (lags && !standstills.stoodAt(name, current.generation())) {
+                disk.shelf().erase(slot);
+                return;
+            }
+            restless.add(name);
+            if (lags) {
+                laggards.add(name);
+            }
+        }
+        sleepers.put(pointer.name(), new Sleeper(current.generation(), current.version(), slot));
     }
 
     int count() {
@@ -161,7 +182,9 @@ final class Dormancy {
         }
         Copy copy = copies.getOrMake(name);
         copy.sleeper = sleeper;
-        copy.currentAsOfMillis = Copy.CURRENT;
+        if (!laggards.remove(name)) {
+            copy.currentAsOfMillis = Copy.CURRENT;
+        }
         return copy;
     }
 
@@ -173,7 +196,7 @@ final class Dormancy {
         } else {
             wakes.with(() -> Tasks.attempt("wake a copy", () -> {
                 byte[] bundle = scheduler.await(disk.shelf().take(sleeper.slot()));
-                CopyState.Loaded loaded = new Bundles(files).open(bundle, sleeper.generation(), sleeper.version());
+                CopyState.Loaded loaded = new Bundles(files).open(bundle);
                 copy.publish(loaded);
                 files.moveOn(null, loaded);
             }));

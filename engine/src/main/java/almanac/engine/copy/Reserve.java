@@ -18,15 +18,23 @@ final class Reserve {
 
     private record Held(Copy copy, Versioned<Pointer> pointer, CopyState.Loaded loaded) {}
 
-    private record Kept(long generation, long slot) {}
+    private record Kept(long generation, long wantedGeneration, long slot) {
+        boolean isOf(Copy copy) {
+            return copy.generation() == generation
+                    && copy.wanted != null
+                    && copy.wanted.generation() == wantedGeneration;
+        }
+    }
 
     private final MappedFiles disk;
     private final CopyFiles files;
     private final HeldCopies copies;
+    private final Standstills standstills;
     private final Map<Copy, Kept> kept = new LinkedHashMap<>();
     private boolean wasDown;
 
-    Reserve(MappedFiles disk, CopyFiles files, HeldCopies copies) {
+    Reserve(MappedFiles disk, CopyFiles files, HeldCopies copies, Standstills standstills) {
+        this.standstills = standstills;
         this.disk = disk;
         this.files = files;
         this.copies = copies;
@@ -39,9 +47,9 @@ final class Reserve {
             boolean isStillDown = isDown && wasDown;
             wasDown = isDown;
             kept.entrySet().removeIf(entry -> {
-                boolean isOver = !isDown
-                        || entry.getKey().generation() != entry.getValue().generation();
+                boolean isOver = !isDown || !entry.getValue().isOf(entry.getKey());
                 if (isOver) {
+                    entry.getKey().setStandstill(null);
                     disk.shelf().erase(entry.getValue().slot());
                 }
                 return isOver;
@@ -59,7 +67,6 @@ final class Reserve {
             CopyState.Loaded loaded = copy.loaded();
             if (loaded != null
                     && copy.wanted != null
-                    && copy.wanted.generation() == loaded.generation()
                     && !kept.containsKey(copy)
                     && Bundles.fitsButForMappedFiles(loaded)) {
                 batch.add(new Held(copy, copy.wanted, loaded));
@@ -82,7 +89,13 @@ final class Reserve {
                         .readElsewhere(() -> Bundles.ofAll(batch, held -> Bundles.of(held.pointer(), held.loaded()))));
         long[] slots = files.scheduler().await(disk.shelf().put(bundles));
         for (int index = 0; index < slots.length; index++) {
-            kept.put(batch.get(index).copy(), new Kept(batch.get(index).loaded().generation(), slots[index]));
+            Held held = batch.get(index);
+            Copy copy = held.copy();
+            long generation = held.loaded().generation();
+            kept.put(copy, new Kept(generation, held.pointer().generation(), slots[index]));
+            if (generation != held.pointer().generation() && copy.view() != null && copy.generation() == generation) {
+                copy.setStandstill(standstills.note(copy.name, generation));
+            }
         }
     }
 }

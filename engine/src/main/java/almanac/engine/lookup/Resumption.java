@@ -1,27 +1,33 @@
 package almanac.engine.lookup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.ServingRun;
 import almanac.engine.copy.Copies;
+import almanac.engine.copy.Standstills;
+import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Proof;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Revocations;
+import almanac.format.cells.KeyHash;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets a serving node that starts while the pointer service or the store is down answer from its own copies, labelled stale.
- * It borrows the newest map in reach, and its {@link Trail} proves that no earlier process has answered from a later one. See
+ * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one. See
  * journal/restart-in-outage.md. Tasks only.
  */
-public final class Resumption {
+public final class Resumption implements Standstills {
 
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
@@ -36,7 +42,8 @@ public final class Resumption {
     private final Proof proof;
     private final MapLoans loans;
 
-    private @Nullable Trail trail;
+    private @Nullable Watermark watermark;
+    private Set<Long> inherited = Set.of();
 
     public Resumption(Node node, Revocations revocations, Budget budget, Proof proof) {
         this.node = node;
@@ -53,16 +60,16 @@ public final class Resumption {
             return;
         }
         catalog.beforeChanges(changes -> {
-            if (trail != null) {
-                trail.note(changes);
+            if (watermark != null) {
+                watermark.note(changes);
             }
         });
         catalog.onReload(() -> {
-            if (trail != null) {
-                trail.enterEra(era());
+            if (watermark != null) {
+                watermark.enterEra(era());
             }
         });
-        node.scheduler().start("resume", () -> Trail.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
+        node.scheduler().start("resume", () -> Watermark.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
     }
 
     /** After the first barrier, and before any copy is loaded by it. */
@@ -73,10 +80,24 @@ public final class Resumption {
                 transaction.replace(catalog.read(ServingRun.FAMILY, node.id()), run);
             }
         });
-        trail = Trail.begin(proof, run.id(), era(), catalog.revision());
+        watermark = Watermark.begin(proof, run.id(), era(), catalog.revision());
     }
 
-    private void resumeWhenDue(Trail left, Copies copies) {
+    @Override
+    public Runnable note(TableName table, long generation) {
+        return watermark == null ? () -> {} : watermark.noteStandstill(fingerprint(table, generation));
+    }
+
+    @Override
+    public boolean stoodAt(TableName table, long generation) {
+        return !catalog.hasSynced() && inherited.contains(fingerprint(table, generation));
+    }
+
+    private long fingerprint(TableName table, long generation) {
+        return new KeyHash(node.settings().seed()).of((table + " " + generation).getBytes(UTF_8)) | 1;
+    }
+
+    private void resumeWhenDue(Watermark left, Copies copies) {
         long aloneAtMillis = node.nowMillis() + PATIENCE_ALONE_MILLIS;
         node.scheduler().sleep(PAUSE_MILLIS);
         while (!catalog.servesLookups()) {
@@ -92,39 +113,43 @@ public final class Resumption {
         }
     }
 
-    private boolean resume(Trail left, boolean evenAlone) {
+    private boolean resume(Watermark left, boolean evenAlone) {
         List<MapLoans.Offer> offers = loans.offers();
         MapLoans.Offer lender =
                 offers.stream().filter(MapLoans.Offer::whole).findFirst().orElse(null);
         if (lender == null
                 || !(evenAlone || lender.seesOutage())
-                || !isOfTrail(left, offers.getFirst().era(), offers.getFirst().run())
+                || !isOfWatermark(
+                        left, offers.getFirst().era(), offers.getFirst().run())
                 || stepsAfter(left, lender.revision()).isEmpty()) {
             return false;
         }
         Changes map = loans.borrow(lender.node());
         long era = Identity.eraOf(Identity.FAMILY.in(map).get(""));
         Optional<List<Changes>> steps = stepsAfter(left, map.revision());
-        if (steps.isEmpty() || !isOfTrail(left, era, ServingRun.FAMILY.in(map).get(node.id()))) {
+        if (steps.isEmpty()
+                || !isOfWatermark(left, era, ServingRun.FAMILY.in(map).get(node.id()))) {
             return false;
         }
         revocations.gatherSince(map.revision());
         if (catalog.hasSynced() || (catalog.revision() > 0 && era() != era)) {
             return false;
         }
-        Trail continued = left.continuedIn(proof);
+        Watermark continued = left.continuedIn(proof);
+        // This process may take those copies further.
+        inherited = continued.takeStandstills();
         catalog.borrow(map, steps.get());
         continued.note(new Changes(catalog.revision(), true, List.of()));
-        trail = continued;
+        watermark = continued;
         return true;
     }
 
-    private Optional<List<Changes>> stepsAfter(Trail left, long revision) {
+    private Optional<List<Changes>> stepsAfter(Watermark left, long revision) {
         return left.stepsAfter(revision)
                 .filter(_ -> proof.coversFolder(left.era(), Math.max(revision, left.revision())));
     }
 
-    private static boolean isOfTrail(Trail left, long era, @Nullable ServingRun run) {
+    private static boolean isOfWatermark(Watermark left, long era, @Nullable ServingRun run) {
         return era == left.era() && run != null && run.id() == left.run();
     }
 

@@ -113,6 +113,36 @@ class StrandedNodesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatMissedTheLastCommitAnswersAsBeforeUnlessItHasCaughtUpSince(boolean catchesUp) {
+        Scene.small(scene -> {
+            long version = scene.replace("", file(1, "1")).version();
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+            scene.network.cut(holder.id, Network.STORE);
+            scene.put("k0", "a=2");
+            scene.cluster.objects.outOfReachOf.add(holder.life);
+            scene.outside.sleep(2000);
+            if (catchesUp) {
+                // It crashes while the shelf still has the earlier version.
+                scene.network.mend(holder.id, Network.STORE);
+                while (Scene.copy(holder, "k0").version() == version) {
+                    scene.outside.sleep(1);
+                }
+                scene.network.cut(holder.id, Network.STORE);
+            }
+            cutAllFromThePointers(scene);
+
+            restart(holder);
+            scene.outside.sleep(6000);
+
+            Answer answer = Scene.copy(holder, "k0");
+            assertThat(answer == null ? null : answer.version()).isEqualTo(catchesUp ? null : version);
+            assertThat(answer == null || answer.stale()).isTrue();
+        });
+    }
+
     @Test
     void copyThatWasAheadOfEveryOtherMirrorDoesNotGoBack() {
         Scene.small(scene -> {

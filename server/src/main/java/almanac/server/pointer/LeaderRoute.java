@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import java.util.concurrent.TimeoutException;
 import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,7 @@ final class LeaderRoute {
             if (target.equals(call.sentTo)) {
                 call.sentTo = null;
                 // One that is only late still leads until another does. Starved, it might answer no search in time.
-if (target.equals(leader) && open.contains(call) && !(result.cause() instanceof TimeoutException)) {
+                if (target.equals(leader) && open.contains(call) && !(result.cause() instanceof TimeoutException)) {
                     leader = null;
                 }
             }

@@ -18,12 +18,16 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * A serving node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
  * use the map of a node that was a moment behind. The process may die between any two stores. Tasks only.
  */
-final class Trail {
+final class Watermark {
 
     private static final long FORMAT = 1;
 
@@ -36,7 +40,12 @@ final class Trail {
     private static final int REVISION_AT = 24;
     private static final int CURRENT_LOG_AT = 32;
     private static final int LENGTHS_AT = 40;
-    private static final int LOGS_AT = 56;
+    private static final int STANDSTILLS_AT = 56;
+
+    /** As many tables as commit in a second of the full load. */
+    private static final int MOST_STANDSTILLS = 4096;
+
+    private static final int LOGS_AT = STANDSTILLS_AT + MOST_STANDSTILLS * Long.BYTES;
 
     /** All that a lookup rests on. Some other records hold rows, which no purge would reach here. */
     private static final List<String> LOGGED =
@@ -44,12 +53,12 @@ final class Trail {
 
     private final MemorySegment memory;
 
-    private Trail(MemorySegment memory) {
+    private Watermark(MemorySegment memory) {
         this.memory = memory;
     }
 
-    static Trail begin(Proof proof, long run, long era, long revision) {
-        Trail draft = new Trail(MemorySegment.ofArray(new byte[LOGS_AT + 2 * LOG_BYTES]));
+    static Watermark begin(Proof proof, long run, long era, long revision) {
+        Watermark draft = new Watermark(MemorySegment.ofArray(new byte[LOGS_AT + 2 * LOG_BYTES]));
         draft.set(FORMAT_AT, FORMAT);
         draft.set(RUN_AT, run);
         draft.set(ERA_AT, era);
@@ -58,15 +67,15 @@ final class Trail {
     }
 
     /** A copy of what the last process left. */
-    static Optional<Trail> leftIn(Proof proof) {
+    static Optional<Watermark> leftIn(Proof proof) {
         return proof.left()
                 .filter(bytes -> bytes.length == LOGS_AT + 2 * LOG_BYTES)
-                .map(bytes -> new Trail(MemorySegment.ofArray(bytes)))
-                .filter(trail -> trail.get(FORMAT_AT) == FORMAT);
+                .map(bytes -> new Watermark(MemorySegment.ofArray(bytes)))
+                .filter(watermark -> watermark.get(FORMAT_AT) == FORMAT);
     }
 
-    Trail continuedIn(Proof proof) {
-        return new Trail(proof.begin(memory.toArray(JAVA_BYTE)));
+    Watermark continuedIn(Proof proof) {
+        return new Watermark(proof.begin(memory.toArray(JAVA_BYTE)));
     }
 
     long run() {
@@ -85,13 +94,31 @@ final class Trail {
         set(ERA_AT, era);
     }
 
+    /** Keeps a number other than 0, if there is room, until the result is run. */
+    Runnable noteStandstill(long fingerprint) {
+        OptionalLong free =
+                standstillOffsets().filter(offset -> get(offset) == 0).findFirst();
+        free.ifPresent(offset -> set(offset, fingerprint));
+        return () -> free.ifPresent(offset -> set(offset, 0));
+    }
+
+    Set<Long> takeStandstills() {
+        Set<Long> noted = standstillOffsets().mapToObj(this::get).collect(Collectors.toSet());
+        standstillOffsets().forEach(offset -> set(offset, 0));
+        return noted;
+    }
+
+    private static LongStream standstillOffsets() {
+        return LongStream.iterate(STANDSTILLS_AT, offset -> offset < LOGS_AT, offset -> offset + Long.BYTES);
+    }
+
     /** Before the mirror shows them. What can't be logged leaves a gap, which only a later map bridges. */
     void note(Changes changes) {
         long after = revision();
         if (changes.revision() <= after) {
             return;
         }
-        if (!changes.complete() && changes.changes().stream().noneMatch(Trail::mayHoldRows)) {
+        if (!changes.complete() && changes.changes().stream().noneMatch(Watermark::mayHoldRows)) {
             append(encode(after, changes));
         }
         set(REVISION_AT, changes.revision());

@@ -11,15 +11,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class TrailTest {
+class WatermarkTest {
 
     private final FakeProof proof = new FakeProof();
-    private final Trail trail = Trail.begin(proof, 7, 8, 0);
+    private final Watermark watermark = Watermark.begin(proof, 7, 8, 0);
 
     @Test
     void reachesBackAsFarAsItsLogsHold() {
         for (long revision = 1; revision <= 10; revision++) {
-            trail.note(step(revision, Token.FAMILY.key("a"), new byte[Trail.LOG_BYTES / 4]));
+            watermark.note(step(revision, Token.FAMILY.key("a"), new byte[Watermark.LOG_BYTES / 4]));
         }
 
         assertThat(left().stepsAfter(6).orElseThrow()).map(Changes::revision).containsExactly(7L, 8L, 9L, 10L);
@@ -29,25 +29,25 @@ class TrailTest {
 
     @Test
     void nothingBridgesAWholeMapOrAStepThatIsTooLarge() {
-        trail.note(new Changes(5, true, List.of()));
-        trail.note(step(6, Token.FAMILY.key("a"), null));
+        watermark.note(new Changes(5, true, List.of()));
+        watermark.note(step(6, Token.FAMILY.key("a"), null));
         assertThat(left().stepsAfter(4)).isEmpty();
         assertThat(left().stepsAfter(5).orElseThrow()).hasSize(1);
 
-        trail.note(step(7, Token.FAMILY.key("a"), new byte[Trail.LOG_BYTES]));
+        watermark.note(step(7, Token.FAMILY.key("a"), new byte[Watermark.LOG_BYTES]));
         assertThat(left().stepsAfter(6)).isEmpty();
     }
 
     @Test
     void keepsNoRows() {
-        trail.note(step(1, Part.FAMILY.key("1/1"), "secret".getBytes(StandardCharsets.UTF_8)));
+        watermark.note(step(1, Part.FAMILY.key("1/1"), "secret".getBytes(StandardCharsets.UTF_8)));
 
         assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1))
                 .doesNotContain("secret");
     }
 
-    private Trail left() {
-        return Trail.leftIn(proof).orElseThrow();
+    private Watermark left() {
+        return Watermark.leftIn(proof).orElseThrow();
     }
 
     private static Changes step(long revision, String key, byte[] value) {
