@@ -10,10 +10,12 @@ import almanac.readers.csv.HeaderSearch;
 import almanac.readers.csv.RecordCutter;
 import almanac.readers.csv.Slice;
 import almanac.readers.csv.TextInput;
+import almanac.readers.gzip.Inflaters;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,11 @@ final class Splitter implements AutoCloseable {
         this.source = source;
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
-        this.text = new TextInput(dialect, Limits.UPLOAD_BYTES, _ -> {});
+        Inflaters inflaters = new Inflaters(
+                ForkJoinPool.commonPool(),
+                ForkJoinPool.getCommonPoolParallelism(),
+                Runtime.getRuntime().maxMemory() / 12);
+        this.text = new TextInput(dialect, Limits.UPLOAD_BYTES, inflaters, _ -> {});
         HeaderSearch search = new HeaderSearch(dialect, 1);
         Header found = null;
         while (found == null) {
@@ -113,7 +119,7 @@ final class Splitter implements AutoCloseable {
 
     private Slice read() throws IOException {
         Slice next;
-        while ((next = text.poll(readBytes)) == null) {
+        while (text.hasRoom() || (next = text.poll(readBytes)) == null) {
             byte[] piece = new byte[readBytes];
             int length = source.readNBytes(piece, 0, piece.length);
             sourceBytes += length;

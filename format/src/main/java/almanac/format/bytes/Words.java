@@ -30,6 +30,10 @@ public final class Words {
         LittleEndian.INTS.set(bytes, at, value);
     }
 
+    public static char getChar(byte[] bytes, int at) {
+        return (char) (short) SHORTS.get(bytes, at);
+    }
+
     public static void setShort(byte[] bytes, int at, short value) {
         SHORTS.set(bytes, at, value);
     }

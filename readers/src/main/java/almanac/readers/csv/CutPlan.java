@@ -5,6 +5,7 @@ import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.SkippedLines;
+import almanac.readers.gzip.Inflaters;
 import java.util.Optional;
 
 /**
@@ -22,7 +23,7 @@ public record CutPlan(int rowsFrom, String firstTop, String laterTop) {
                 || !dialect.layout().hasStandardRows()) {
             return Optional.empty();
         }
-        try (TextInput input = new TextInput(dialect, Limits.UPLOAD_BYTES, _ -> {})) {
+        try (TextInput input = new TextInput(dialect, Limits.UPLOAD_BYTES, Inflaters.NONE, _ -> {})) {
             input.feed(start);
             Slice text = input.poll(start.length);
             HeaderSearch search = new HeaderSearch(dialect, 1);

@@ -6,6 +6,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Problem;
 import almanac.engine.port.RowParser.Dialect;
+import almanac.readers.gzip.Inflaters;
 import java.nio.charset.Charset;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +29,24 @@ public final class TextInput implements AutoCloseable {
     private boolean insideLine;
 
     /** @param onBytes sees the file's unzipped bytes, before they become text */
-    public TextInput(Dialect dialect, long limitBytes, Consumer<Slice> onBytes) {
+    public TextInput(Dialect dialect, long limitBytes, Inflaters inflaters, Consumer<Slice> onBytes) {
         this.onBytes = onBytes;
         this.limitBytes = limitBytes;
         format = dialect.encoding().format();
         transcoder = new Transcoder(charset(dialect.encoding().charset()));
         unzipper = switch (dialect.encoding().compression()) {
             case NONE -> null;
-            case GZIP -> new Gunzip();
+            case GZIP -> new Gunzip(inflaters);
             case ZSTD -> new Unzstd();
         };
     }
 
-    /** Hands in the body's next piece, after {@link #poll} asked for one. An empty piece ends the body. */
+    /** Whether a further piece would be worked on while the text before it is taken. */
+    public boolean hasRoom() {
+        return !bodyEnded && unzipper != null && unzipper.hasRoom();
+    }
+
+    /** Hands in the body's next piece, after {@link #poll} asked for one or while it {@link #hasRoom}. An empty piece ends the body. */
     public void feed(byte[] piece) {
         bodyEnded = piece.length == 0;
         if (unzipper == null) {

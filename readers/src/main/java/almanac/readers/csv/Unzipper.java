@@ -2,11 +2,13 @@ package almanac.readers.csv;
 
 /** Decompresses a body as its pieces are handed in, in small steps. Methods throw {@link CsvFault}. */
 interface Unzipper extends AutoCloseable {
-    /** The most that one {@link #poll} gives. */
-    int OUTPUT_BYTES = 128 << 10;
-
-    /** Call only after {@link #poll} came back empty. */
+    /** Call only after {@link #poll} came back empty, or while it {@link #hasRoom}. */
     void feed(byte[] piece);
+
+    /** Whether it would work ahead on a further piece. */
+    default boolean hasRoom() {
+        return false;
+    }
 
     /** The next unzipped bytes, or none if more input is needed. */
     Slice poll();

@@ -10,6 +10,8 @@ public final class Unzstd implements Unzipper {
     /** The 8 MiB that RFC 9659 allows in HTTP. The sender chooses the window, and the reader must hold it in memory. */
     private static final int WINDOW_BITS = 23;
 
+    private static final int OUTPUT_BYTES = 128 << 10;
+
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx().setLongMax(WINDOW_BITS);
     private ByteBuffer input = ByteBuffer.allocate(0);
     private boolean insideFrame;

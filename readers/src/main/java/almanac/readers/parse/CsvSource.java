@@ -78,7 +78,7 @@ final class CsvSource implements RowParser.Source {
         this.memory = memory;
 
         opening = new HeaderPhase(new HeaderSearch(dialect, part));
-        input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
+        input = new TextInput(dialect, Limits.UPLOAD_BYTES, lanes.inflaters, digester::add);
     }
 
     CompletableFuture<RowParser.Source> readHeader() {
@@ -183,6 +183,9 @@ final class CsvSource implements RowParser.Source {
         if (room != null) {
             await(phase, room, _ -> step(phase));
             return false;
+        }
+        while (nextPiece != null && nextPiece.state() == Future.State.SUCCESS && input.hasRoom()) {
+            feed(nextPiece.resultNow());
         }
         // The header is looked for in a little text, so that an open source holds no copy of a whole piece.
         Slice text = input.poll(phase instanceof HeaderPhase ? 16 << 10 : memory.chunkBytes());

@@ -1,5 +1,6 @@
 package almanac.readers.parse;
 
+import almanac.readers.gzip.Inflaters;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,13 +21,14 @@ final class Lanes implements AutoCloseable {
     final RankedLane bulk;
 
     final Hashers hashers;
+    final Inflaters inflaters;
     private final List<ExecutorService> pools;
 
     final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
 
     final int threads;
 
-    Lanes(int threads, Function<String, ThreadFactory> yielding) {
+    Lanes(int threads, Function<String, ThreadFactory> yielding, long inflatingBytes) {
         this.threads = threads;
         quick = pool(named("quick"), Math.max(2, threads / 4));
         ExecutorService readers = pool(named("reading"), threads);
@@ -36,6 +38,7 @@ final class Lanes implements AutoCloseable {
         ThreadPoolExecutor hashing = pool(yielding.apply("parse-hash"), threads);
         hashing.setRejectedExecutionHandler((task, _) -> task.run());
         hashers = new Hashers(hashing, threads);
+        inflaters = new Inflaters(hashing, threads, inflatingBytes);
         pools = List.of(quick, readers, parsers, hashing);
         timer.setRemoveOnCancelPolicy(true);
     }

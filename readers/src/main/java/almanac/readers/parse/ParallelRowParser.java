@@ -35,7 +35,7 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
             Spools spools) {
         pages = new PageMemory(pageBytes, workspace);
         this.spools = spools;
-        lanes = new Lanes(threads, yielding);
+        lanes = new Lanes(threads, yielding, memoryBytes / 2);
         memory = new TextMemory(memoryBytes, threads);
     }
 

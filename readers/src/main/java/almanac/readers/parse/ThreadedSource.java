@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,7 @@ final class ThreadedSource implements RowParser.Source {
         this.lanes = lanes;
         this.bulk = lanes.bulk.at(body::rank);
         this.memory = memory;
-        input = new TextInput(dialect, Limits.UPLOAD_BYTES, digester::add);
+        input = new TextInput(dialect, Limits.UPLOAD_BYTES, lanes.inflaters, digester::add);
     }
 
     CompletableFuture<RowParser.Source> readHeader(Reader with) {
@@ -137,15 +138,21 @@ final class ThreadedSource implements RowParser.Source {
     Slice nextText() {
         while (true) {
             checkOpen();
+            while (nextPiece != null && nextPiece.state() == Future.State.SUCCESS && input.hasRoom()) {
+                feed(nextPiece.resultNow());
+            }
             Slice text = input.poll(memory.chunkBytes());
             if (text != null) {
                 body.unzipped(text.length());
                 return text;
             }
-            byte[] piece = await(nextPiece == null ? body.next() : nextPiece);
-            nextPiece = piece.length == 0 ? null : body.next();
-            input.feed(piece);
+            feed(await(nextPiece == null ? body.next() : nextPiece));
         }
+    }
+
+    private void feed(byte[] piece) {
+        nextPiece = piece.length == 0 ? null : body.next();
+        input.feed(piece);
     }
 
     void awaitRoom(ChunkQueue<?> queue) {

@@ -23,6 +23,7 @@ import almanac.engine.port.RowParser.Source;
 import almanac.engine.protocol.Duplicates;
 import almanac.format.cells.Schema;
 import almanac.readers.csv.TextInput;
+import almanac.readers.gzip.Inflaters;
 import almanac.readers.options.CsvOptions;
 import almanac.readers.parse.Uploads.Table;
 import com.github.luben.zstd.Zstd;
@@ -251,7 +252,7 @@ class CsvFilesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBombComesOutInSmallPiecesUntilTheLimit(boolean zstd) {
-        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20, _ -> {})) {
+        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20, Inflaters.NONE, _ -> {})) {
             input.feed(zstd ? Zstd.compress(new byte[40 << 20]) : gzip(new byte[40 << 20]));
             AlmanacException refusal = refusal(() -> {
                 while (!input.ended()) {
