@@ -50,6 +50,7 @@ final class CapacityBenchmark extends Benchmark {
         STALL,
         MOVE,
         LARGEST,
+        BUSY_REPLACE,
         AMPLE
     }
 
@@ -286,12 +287,7 @@ final class CapacityBenchmark extends Benchmark {
             switch (phase) {
                 case STEADY -> time(name, wait);
                 case SCAN -> time(name, this::scan);
-                case REPLACE -> {
-                    int file = run.model.table(Dataset.HOT).nextFile();
-                    run.writeHotFile(file, 1);
-                    time(name, () -> report.replace("", run.replaceHotTable()));
-                    run.deleteHotFile(file);
-                }
+                case REPLACE -> replace(name);
                 case STALL -> time(name, this::stall);
                 case MOVE -> {
                     hot = cold.some(hotBytes(), random);
@@ -299,15 +295,8 @@ final class CapacityBenchmark extends Benchmark {
                     time("moving", this::turnHot);
                     time("moved", wait);
                 }
-                case LARGEST -> {
-                    TableSet usual = cold;
-                    TableSet largest = TableSet.of(run.dataset, Dataset.HOT);
-                    cold = largest;
-                    Schedule more = lookUp(keys * HOT_LOOKUPS, coldTimes, () -> largest);
-                    time(name, wait);
-                    more.stop();
-                    cold = usual;
-                }
+                case LARGEST -> whileLargestIsBusy(() -> time(name, wait));
+                case BUSY_REPLACE -> whileLargestIsBusy(() -> replace(name));
                 case AMPLE -> {
                     group.limitMemory(-1);
                     time("filling", () -> Thread.sleep(TURNING_HOT));
@@ -315,6 +304,23 @@ final class CapacityBenchmark extends Benchmark {
                     prefix = name + "_";
                 }
             }
+        }
+
+        private void replace(String name) throws IOException, InterruptedException {
+            int file = run.model.table(Dataset.HOT).nextFile();
+            run.writeHotFile(file, 1);
+            time(name, () -> report.replace("", run.replaceHotTable()));
+            run.deleteHotFile(file);
+        }
+
+        private void whileLargestIsBusy(Work work) throws IOException, InterruptedException {
+            TableSet usual = cold;
+            TableSet largest = TableSet.of(run.dataset, Dataset.HOT);
+            cold = largest;
+            Schedule more = lookUp(keys * HOT_LOOKUPS, coldTimes, () -> largest);
+            work.run();
+            more.stop();
+            cold = usual;
         }
 
         private Schedule lookUp(double keysPerSecond, Timings timings, Supplier<TableSet> among) {

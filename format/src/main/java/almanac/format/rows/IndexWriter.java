@@ -9,6 +9,9 @@ import almanac.format.codec.Stripes;
  * nothing is spilled.
  */
 public final class IndexWriter {
+    /** A read from a disk also brings the rows of the next partitions, which the system's cache must keep until their turn. */
+    private static final int READS_PER_FRAME = 48;
+
     private final OpenRows rows;
     private final WaitingRows waiting;
     private final PackedKeys keys;
@@ -53,15 +56,31 @@ public final class IndexWriter {
         int[] to = new int[count];
         for (int frame = 0; frame < count; frame++) {
             OpenFrame in = rows.frame(first + frame);
+            loaded +=
+                    isOnDisk(in) ? in.expect(in.frame().stripesAt(), in.frame().orderAt()) : 0;
+        }
+        for (int frame = 0; frame < count; frame++) {
+            OpenFrame in = rows.frame(first + frame);
             from[frame] = reader.startOfStripe(in, firstStripe);
             to[frame] = reader.startOfStripe(in, endStripe);
-            loaded += from[frame] == to[frame] ? 0 : in.expect(from[frame], to[frame]);
+            loaded += from[frame] == to[frame]
+                    ? 0
+                    : in.expect(from[frame], isOnDisk(in) ? endOfRead(in, to[frame]) : to[frame]);
         }
         for (int frame = 0; frame < count; frame++) {
             if (from[frame] < to[frame]) {
                 addRows(first + frame, from[frame], to[frame]);
             }
         }
+    }
+
+    private static boolean isOnDisk(OpenFrame in) {
+        return in.source().inMemory() == null;
+    }
+
+    private static int endOfRead(OpenFrame in, int offset) {
+        int readBytes = Math.ceilDiv(in.frame().rowBytes(), READS_PER_FRAME);
+        return Math.min(in.frame().rowBytes(), Math.ceilDiv(offset, readBytes) * readBytes);
     }
 
     /** Those between two offsets of a frame. */
