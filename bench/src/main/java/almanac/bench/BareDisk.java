@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
-/** Times the disk alone: for lookups of the usual sizes, a block for each key that is present, all at once. */
+/** Times the disk alone: for lookups of the usual sizes, some blocks for each key that is present, all at once. */
 final class BareDisk {
     private static final int BLOCK_BYTES = 4096;
     private static final int FILE_BYTES = 128 << 20;
@@ -27,7 +27,7 @@ final class BareDisk {
     private BareDisk() {}
 
     /** It writes a file of its own in the folder, since pages that are mapped can't be taken out of the cache. */
-    static Timings.Summary time(Path folder) throws IOException {
+    static Timings.Summary time(Path folder, int blocksPerKey) throws IOException {
         Path largeFile = folder.resolve("bare-disk");
         byte[] noise = new byte[FILE_BYTES];
         ThreadLocalRandom.current().nextBytes(noise);
@@ -42,7 +42,7 @@ final class BareDisk {
                 long startNanos = System.nanoTime();
                 CompletableFuture.allOf(Stream.generate(
                                         () -> CompletableFuture.runAsync(() -> read(file, blocks), threads))
-                                .limit(READS[lookup % READS.length])
+                                .limit((long) blocksPerKey * READS[lookup % READS.length])
                                 .toArray(CompletableFuture[]::new))
                         .join();
                 timings.recordSince(Series.LOOKUP_OTHERS, startNanos);

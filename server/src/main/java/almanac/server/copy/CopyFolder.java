@@ -361,7 +361,7 @@ public final class CopyFolder implements MappedFiles {
             steps.finish();
         }
 
-        return mapWritten(path, Offer.AS_IT_IS, bytes -> MadeFile.verifyEnd(path, bytes));
+        return mapWritten(path, Address.Kind.BASE, Offer.AS_IT_IS, bytes -> MadeFile.verifyEnd(path, bytes));
     }
 
     private MemorySegment makeShared(String name, Path path, long expectedBytes, Consumer<Output> content)
@@ -390,7 +390,7 @@ public final class CopyFolder implements MappedFiles {
                 });
                 steps.finish();
             }
-            MemorySegment bytes = mapWritten(path, offer, file::verifyEnd);
+            MemorySegment bytes = mapWritten(path, address(file).kind(), offer, file::verifyEnd);
             recording.keep(nameOf(file));
             return bytes;
         }
@@ -430,14 +430,17 @@ public final class CopyFolder implements MappedFiles {
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {
             MadeFile.write(path, content, draft);
         }
-        return mapWritten(path, offer, _ -> {});
+        return mapWritten(path, Address.Kind.BASE, offer, _ -> {});
     }
 
     /** In a full cgroup, any thread that needs a page might otherwise wait until these have been written. */
-    private MemorySegment mapWritten(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
+    private MemorySegment mapWritten(Path path, Address.Kind kind, Offer offer, Consumer<MemorySegment> verify) throws IOException {
         boolean scarce = memory.isScarce();
         if (scarce || memory.hasTooMuchUnwritten()) {
             PageCache.writeBack(path);
+        }
+        if (kind == Address.Kind.BASE && memory.goesPastTheCache(Files.size(path))) {
+            PageCache.forget(path, 0);
         }
         return mappings.map(path, offer, !scarce, verify);
     }

@@ -35,6 +35,9 @@ final class CopyMemory implements FileMemory {
     /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
     private static final double UNWRITTEN_SHARE = 0.2;
 
+    /** Each look at the free memory forgets one part in so many of the bytes that were written. */
+    private static final int REMEMBERED_LOOKS = 40;
+
     /** Linux may ignore the rest of a longer request. */
     private static final int READ_BYTES = 128 << 10;
 
@@ -49,6 +52,7 @@ final class CopyMemory implements FileMemory {
 
     private final TenantRowCache rows = new TenantRowCache(Runtime.getRuntime().maxMemory() / 8);
     private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong latelyWrittenBytes = new AtomicLong();
     private long mappedBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
     private volatile boolean hasTooMuchUnwritten;
@@ -61,8 +65,17 @@ final class CopyMemory implements FileMemory {
         hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
         long ownBytes = roomBytes - promisedBytes;
         holdableBytes = (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - UNHELD_BYTES));
-        countMapped(0);
+        latelyWrittenBytes.updateAndGet(bytes -> bytes - bytes / REMEMBERED_LOOKS);
+countMapped(0);
         rows.divide();
+    }
+
+    /**
+     * Counts a file of an upload, and says whether it should leave the system's cache. A small upload stays there until it is
+     * indexed. A large one would only push out its own first files, and the pages that lookups use.
+     */
+    boolean goesPastTheCache(long writtenBytes) {
+        return scarce && latelyWrittenBytes.addAndGet(writtenBytes) > (roomBytes - heldBytes.get()) / 2;
     }
 
     boolean hasTooMuchUnwritten() {
