@@ -256,8 +256,14 @@ final class CapacityBenchmark extends Benchmark {
             // The kernel counts reads only on a disk that has had a limit.
             group.limitReads(folder, 0);
             Timings.Summary bare = BareDisk.time(folder, 1);
-Timings.Summary twice = BareDisk.time(folder, 2);
-            report.line("bare disk", "p50 %.2f, p99 %.2f ms; with two blocks a key %.2f and %.2f", bare.p50(), bare.p99(), twice.p50(), twice.p99());
+            Timings.Summary twice = BareDisk.time(folder, 2);
+            report.line(
+                    "bare disk",
+                    "p50 %.2f, p99 %.2f ms; with two blocks a key %.2f and %.2f",
+                    bare.p50(),
+                    bare.p99(),
+                    twice.p50(),
+                    twice.p99());
             report.line("hot set", "%,d rows", hot.rows());
             report.figure("bare_disk_p99_ms", bare.p99());
             LoadOptions load = new LoadOptions(0);

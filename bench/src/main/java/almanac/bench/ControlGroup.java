@@ -25,12 +25,12 @@ final class ControlGroup implements AutoCloseable {
         disk = create("blkio");
     }
 
-    /** The command, started within the groups. */
+    /** The command, started within the groups, and in a session of its own as any node is. */
     List<String> around(List<String> command) {
         List<String> all = new ArrayList<>(List.of(
                 "sh",
                 "-ec",
-                "echo $$ > \"$1/cgroup.procs\"; echo $$ > \"$2/cgroup.procs\"; shift 2; exec \"$@\"",
+                "echo $$ > \"$1/cgroup.procs\"; echo $$ > \"$2/cgroup.procs\"; shift 2; exec setsid \"$@\"",
                 "sh",
                 memory.toString(),
                 disk.toString()));

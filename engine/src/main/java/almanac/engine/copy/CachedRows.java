@@ -1,5 +1,6 @@
 package almanac.engine.copy;
 
+import static almanac.engine.port.RowCache.NO_ROW;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.core.Limits;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * in it ever goes out of date. Any thread.
  */
 public final class CachedRows {
-    /** What the cache has for a key without a row. */
-    private static final byte[] NO_ROW = new byte[0];
-
     /** One row in so many, which is enough to notice when keys come again. */
     private static final int KEPT_OF_A_SCAN = 16;
 

@@ -92,6 +92,11 @@ public final class Copy {
         return false;
     }
 
+    /** Whether its lookups lately ask for no key twice. Any thread. */
+    public boolean isScanned() {
+        return heat.isScanned();
+    }
+
     /** For each lookup. Any thread. */
     public void countKeys(int keys) {
         keysLookedUp += keys;

@@ -258,9 +258,12 @@ final class Dormancy {
             return;
         }
         List<byte[]> bundles = scheduler.await(disk.waits()
-                .readElsewhere(() -> Bundles.ofAll(
-                        batch,
-                        leaving -> Bundles.of(leaving.pointer(), leaving.idle().loaded()))));
+                .readElsewhere(
+                        true,
+                        () -> Bundles.ofAll(
+                                batch,
+                                leaving -> Bundles.of(
+                                        leaving.pointer(), leaving.idle().loaded()))));
         long[] slots = scheduler.await(disk.shelf().put(bundles));
         for (int index = 0; index < slots.length; index++) {
             Idle idle = batch.get(index).idle();

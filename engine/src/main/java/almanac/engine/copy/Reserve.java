@@ -86,7 +86,8 @@ final class Reserve {
     private void keep(List<Held> batch) {
         List<byte[]> bundles = files.scheduler()
                 .await(disk.waits()
-                        .readElsewhere(() -> Bundles.ofAll(batch, held -> Bundles.of(held.pointer(), held.loaded()))));
+                        .readElsewhere(
+                                true, () -> Bundles.ofAll(batch, held -> Bundles.of(held.pointer(), held.loaded()))));
         long[] slots = files.scheduler().await(disk.shelf().put(bundles));
         for (int index = 0; index < slots.length; index++) {
             Held held = batch.get(index);

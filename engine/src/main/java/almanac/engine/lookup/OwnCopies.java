@@ -105,7 +105,7 @@ final class OwnCopies {
 
     private <T> @Nullable T fromDisk(
             @Nullable Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
-        return node.await(disk.readElsewhere(() -> {
+        return node.await(disk.readElsewhere(copy != null && copy.isScanned(), () -> {
             if (copy == null) {
                 return read.apply(view, keys);
             }

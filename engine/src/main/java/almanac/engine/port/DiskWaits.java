@@ -11,6 +11,6 @@ public interface DiskWaits {
     /** Whether the calling thread has waited for a page since it last asked. It costs a system call. */
     boolean hasWaited();
 
-    /** Runs a read on threads that nothing else needs. */
-    <T> CompletableFuture<T> readElsewhere(Supplier<T> read);
+    /** Runs a read on threads that nothing else needs. Those for bulk give way to all others. */
+    <T> CompletableFuture<T> readElsewhere(boolean isBulk, Supplier<T> read);
 }

@@ -179,7 +179,7 @@ final class FakeDisk implements MappedFiles {
             }
 
             @Override
-            public <T> CompletableFuture<T> readElsewhere(Supplier<T> read) {
+            public <T> CompletableFuture<T> readElsewhere(boolean isBulk, Supplier<T> read) {
                 readsElsewhere++;
                 return life.compute(read);
             }

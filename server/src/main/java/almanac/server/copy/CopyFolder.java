@@ -132,6 +132,10 @@ public final class CopyFolder implements MappedFiles {
         try (Stream<Path> files = Files.list(folder)) {
             files.forEach(inherited::add);
         }
+        memory.expect(inherited.stream()
+                .filter(path -> !Trash.holds(path))
+                .mapToLong(path -> path.toFile().length())
+                .sum());
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
@@ -278,6 +282,7 @@ public final class CopyFolder implements MappedFiles {
     public void deleteLeftovers() {
         upkeep.execute(() -> {
             inherited.clear();
+            memory.expect(0);
             try (Stream<Path> files = Files.list(folder)) {
                 files.filter(path -> !Trash.holds(path) && !packed.holds(path) && !shelf.holds(path))
                         .forEach(mappings::discardIfUnused);
@@ -434,7 +439,8 @@ public final class CopyFolder implements MappedFiles {
     }
 
     /** In a full cgroup, any thread that needs a page might otherwise wait until these have been written. */
-    private MemorySegment mapWritten(Path path, Address.Kind kind, Offer offer, Consumer<MemorySegment> verify) throws IOException {
+    private MemorySegment mapWritten(Path path, Address.Kind kind, Offer offer, Consumer<MemorySegment> verify)
+            throws IOException {
         boolean scarce = memory.isScarce();
         if (scarce || memory.hasTooMuchUnwritten()) {
             PageCache.writeBack(path);

@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,10 +51,12 @@ final class CopyMemory implements FileMemory {
     /** By their scopes, which their slices share. */
     private final Map<MemorySegment.Scope, MappedFile> mapped = new ConcurrentHashMap<>();
 
-    private final TenantRowCache rows = new TenantRowCache(Runtime.getRuntime().maxMemory() / 8);
+    private final TenantRowCache rows =
+            new TenantRowCache(Runtime.getRuntime().maxMemory() / 8, new SecureRandom().nextLong());
     private final AtomicLong heldBytes = new AtomicLong();
     private final AtomicLong latelyWrittenBytes = new AtomicLong();
     private long mappedBytes;
+    private long expectedBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
     private volatile boolean hasTooMuchUnwritten;
     private volatile boolean scarce;
@@ -66,7 +69,7 @@ final class CopyMemory implements FileMemory {
         long ownBytes = roomBytes - promisedBytes;
         holdableBytes = (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - UNHELD_BYTES));
         latelyWrittenBytes.updateAndGet(bytes -> bytes - bytes / REMEMBERED_LOOKS);
-countMapped(0);
+        countMapped(0);
         rows.divide();
     }
 
@@ -84,7 +87,13 @@ countMapped(0);
 
     synchronized void countMapped(long moreBytes) {
         mappedBytes += moreBytes;
-        scarce = mappedBytes > (scarce ? SCARCE_UNTIL : SCARCE_FROM) * roomBytes;
+        scarce = Math.max(mappedBytes, expectedBytes) > (scarce ? SCARCE_UNTIL : SCARCE_FROM) * roomBytes;
+    }
+
+    /** For those of an earlier process's files, so that it doesn't read the first of them in while they still seem to fit. */
+    synchronized void expect(long bytes) {
+        expectedBytes = bytes;
+        countMapped(0);
     }
 
     synchronized long mappedBytes() {

@@ -26,7 +26,9 @@ final class PageFaults implements DiskWaits {
     private static final MethodHandle GETRUSAGE = Libc.function("getrusage", JAVA_INT, ADDRESS);
 
     /** A scan keeps many of them busy, and must not take the cores of the lookups in memory. */
-    private final ExecutorService readers = Threads.pool(READERS, Threads.yielding("cold-read"));
+    private final ExecutorService scanners = Threads.pool(READERS / 2, Threads.yielding("cold-scan"));
+
+    private final ExecutorService readers = Threads.pool("cold-read", READERS);
 
     private static final ThreadLocal<long[]> OF_THREAD = ThreadLocal.withInitial(() -> new long[1]);
 
@@ -52,8 +54,8 @@ final class PageFaults implements DiskWaits {
     }
 
     @Override
-    public <T> CompletableFuture<T> readElsewhere(Supplier<T> read) {
-        return Threads.submit(readers, read);
+    public <T> CompletableFuture<T> readElsewhere(boolean isBulk, Supplier<T> read) {
+        return Threads.submit(isBulk ? scanners : readers, read);
     }
 
     private static long majorFaults() {

@@ -3,10 +3,6 @@ package almanac.server.copy;
 import almanac.engine.port.RowCache;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,13 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A Caffeine cache, which admits by frequency, for each tenant. They get equal shares, and what one leaves goes to the others. */
+/** Some {@link RowPage}s for each tenant. They get equal shares, and what one leaves goes to the others. */
 final class TenantRowCache implements RowCache {
-    /** The objects around a key and its value, with references of eight bytes. */
-    private static final int ENTRY_BYTES = 240;
-
     /** What a tenant starts with. A quarter of all is kept for these shares. */
-    private static final int LEAST_SHARE_BYTES = 16 << 10;
+    private static final int LEAST_SHARE_BYTES = RowPage.BYTES;
 
     /** A tenant's rows go once it has asked for none in so many calls of {@link #divide}. */
     private static final int IDLE_ROUNDS = 240;
@@ -40,27 +33,10 @@ final class TenantRowCache implements RowCache {
         public void put(long file, byte[] key, byte[] value) {}
     };
 
-    private record Key(long file, byte[] bytes) {
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Key key && file == key.file && Arrays.equals(bytes, key.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return HASH.hashBytesToInt(bytes) + Long.hashCode(file);
-        }
-    }
-
     private record Claim(Own share, long bytes) {}
 
-    private static final class Own implements Share {
-        final Cache<Key, byte[]> rows = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(LEAST_SHARE_BYTES)
-                .<Key, byte[]>weigher((key, value) -> ENTRY_BYTES + key.bytes().length + value.length)
-                .build();
-        final Policy.Eviction<Key, byte[]> size = rows.policy().eviction().orElseThrow();
+    private final class Own implements Share {
+        volatile RowPage[] pages = {new RowPage()};
 
         /** Of the rows that were found lately. Any thread adds to it without a lock, so it is rough. */
         long hitBytes;
@@ -74,25 +50,55 @@ final class TenantRowCache implements RowCache {
 
         @Override
         public byte @Nullable [] get(long file, byte[] key) {
-            byte[] value = rows.getIfPresent(new Key(file, key));
-            hitBytes += value == null ? 0 : ENTRY_BYTES + key.length + value.length;
+            long hash = hashOf(file, key);
+            byte[] value = pageOf(hash).get(hash, file, key);
+            hitBytes += value == null ? 0 : RowPage.bytesOf(key, value);
             return value;
         }
 
         @Override
         public void put(long file, byte[] key, byte[] value) {
-            rows.put(new Key(file, key), value);
+            long hash = hashOf(file, key);
+            pageOf(hash).put(hash, file, key, value);
+        }
+
+        /** By linear hashing, so that most keys keep their page when there are a few more or fewer. */
+        RowPage pageOf(long hash) {
+            RowPage[] all = pages;
+            int half = Integer.highestOneBit(all.length);
+            int place = (int) hash & (2 * half - 1);
+            return all[place < all.length ? place : place - half];
+        }
+
+        /** Beyond the least share. Growing loses the rows whose page changes, so it goes in few steps. */
+        long wantedBytes() {
+            long bytes = (long) pages.length * RowPage.BYTES;
+            return (usedBytes > bytes / 2 ? 2 * bytes : bytes) - LEAST_SHARE_BYTES;
+        }
+
+        void resize() {
+            RowPage[] old = pages;
+            int count = 1 + (int) (grantedBytes / RowPage.BYTES);
+            if (count != old.length) {
+                RowPage[] next = new RowPage[count];
+                Arrays.setAll(next, place -> place < old.length ? old[place] : new RowPage());
+                pages = next;
+            }
+        }
+
+        long hashOf(long file, byte[] key) {
+            return hasher.hashLongLongToLong(file, hasher.hashBytesToLong(key));
         }
     }
 
-    /** With a secret seed, so that nobody can choose keys that collide. */
-    private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
-
+    private final Hasher64 hasher;
     private final long mostBytes;
     private final Map<String, Own> shares = new ConcurrentHashMap<>();
     private volatile long bytes;
 
-    TenantRowCache(long mostBytes) {
+    /** The seed is secret, so that nobody can choose keys that collide. */
+    TenantRowCache(long mostBytes, long seed) {
+        this.hasher = Hashing.komihash5_0(seed);
         this.mostBytes = mostBytes;
     }
 
@@ -113,20 +119,21 @@ final class TenantRowCache implements RowCache {
         return bytes;
     }
 
-    /** Lets each share double, as far as the others' equal claims allow. Those that only a scan fills get what is left. One thread at a time. */
+    /** Lets each share grow, as far as the others' equal claims allow. Those that only a scan fills get what is left. One thread at a time. */
     void divide() {
         // When there is no room for more tenants, the quiet ones make way sooner.
         int mostIdle = shares.size() < mostBytes / 4 / LEAST_SHARE_BYTES ? IDLE_ROUNDS : IDLE_ROUNDS / 60;
         shares.values().removeIf(share -> share.idleRounds++ > mostIdle);
         List<Own> all = new ArrayList<>(shares.values());
         for (Own share : all) {
-            share.usedBytes = share.size.weightedSize().orElseThrow();
+            share.usedBytes =
+                    Arrays.stream(share.pages).mapToLong(RowPage::usedBytes).sum();
             share.grantedBytes = 0;
             share.hitBytes -= Math.ceilDiv(share.hitBytes, REMEMBERED_ROUNDS);
         }
-        long left = grant(all, mostBytes * 3 / 4, share -> 2 * Math.min(share.usedBytes, share.hitBytes));
-        grant(all, left, share -> 2 * share.usedBytes - share.grantedBytes);
-        all.forEach(share -> share.size.setMaximum(LEAST_SHARE_BYTES + share.grantedBytes));
+        long left = grant(all, mostBytes * 3 / 4, share -> Math.min(share.wantedBytes(), 4 * share.hitBytes));
+        grant(all, left, share -> share.wantedBytes() - share.grantedBytes);
+        all.forEach(Own::resize);
         bytes = all.stream().mapToLong(share -> share.usedBytes).sum();
     }
 

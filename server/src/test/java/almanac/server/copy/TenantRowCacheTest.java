@@ -3,14 +3,16 @@ package almanac.server.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.port.RowCache;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TenantRowCacheTest {
-    private static final int BYTES = 4 << 20;
+    private static final int BYTES = 512 << 10;
 
-    private final TenantRowCache cache = new TenantRowCache(BYTES);
+    private final TenantRowCache cache = new TenantRowCache(BYTES, 1);
 
     @Test
     void tenantThatAsksForMoreAndMoreOftenLeavesAnotherItsRows() {
@@ -57,6 +59,45 @@ class TenantRowCacheTest {
         assertThat(cache.bytes()).isBetween(1L, (long) BYTES);
         IntStream.range(0, 300).forEach(_ -> cache.divide());
         assertThat(cache.bytes()).isZero();
+    }
+
+    @Test
+    void whateverItGivesWasPutForThatFileAndKey() {
+        Random random = new Random(2);
+        int hits = 0;
+        for (int step = 0; step < 100_000; step++) {
+            int file = random.nextInt(3);
+            int row = (int) Math.pow(20_000, random.nextDouble()) - 1;
+            byte[] key = (row == 0 ? "" : "k".repeat(row % 300) + row).getBytes(UTF_8);
+            byte[] value = row % 5 == file
+                    ? RowCache.NO_ROW
+                    : (file + "/" + row)
+                            .repeat(row % 97 == 0 ? row % 1000 : row % 4)
+                            .getBytes(UTF_8);
+            byte[] found = cache.of("acme").get(file, key);
+            if (found == null) {
+                cache.of("acme").put(file, key, value);
+            } else {
+                hits++;
+                assertThat(found).isEqualTo(value);
+                assertThat(List.of(RowCache.NO_ROW).contains(found)).isEqualTo(row % 5 == file);
+            }
+            if (step % 500 == 0) {
+                cache.divide();
+            }
+        }
+        assertThat(hits).isGreaterThan(50_000);
+    }
+
+    @Test
+    void rowsThatWereBusyGiveWayToThoseThatAre() {
+        for (int first : List.of(0, 100_000)) {
+            for (int round = 0; round < 20; round++) {
+                new Random(round).ints(10_000, first, first + 10_000).forEach(row -> read("acme", row, 1));
+                cache.divide();
+            }
+            assertThat(read("acme", first, 10_000)).isGreaterThan(7000);
+        }
     }
 
     /** Returns how many were there. */
