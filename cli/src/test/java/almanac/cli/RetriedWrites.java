@@ -118,6 +118,8 @@ final class RetriedWrites {
                         "merge from a source",
                         to -> to.table().merge(small, to.options().source("tag").ifSource(""))),
                 plain("as edits", to -> to.table().replace(small, to.options().asEditsOf(2))),
+                plain("replace from a source", to -> to.table().replace(small, to.overwriting().source("tag").ifSource(""))),
+                plain("add a column", to -> to.table().addColumns(List.of("owner"), to.keyed())),
                 plain("restore", to -> to.table().restore(1, to.options())),
                 plain("undo", to -> to.table().upload(to.upload()).undo(to.keyed())),
                 plain("drop", to -> to.table().drop(to.keyed())),
@@ -134,6 +136,7 @@ final class RetriedWrites {
                 new Command(Shape.ONE_REQUEST, "delete {table} k1 --idempotency-key {key}"),
                 new Command(
                         Shape.ONE_REQUEST, "delete {table} k1 --expires-in 9000 --actor ann --idempotency-key {key}"),
+                new Command(Shape.ONE_REQUEST, "table add-columns {table} owner --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "restore {table} 1 --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "undo {table} {upload} --idempotency-key {key}"),
                 new Command(Shape.ONE_REQUEST, "table drop {table} --idempotency-key {key}"),

@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import almanac.client.ColumnRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.Installation.Result;
@@ -67,27 +68,36 @@ class RetryMatrixTest {
         REPLACE,
         REPEAT,
         RESTORE_AND_EDIT,
+        NEW_COLUMN,
+        /** One that every written note breaks. */
+        NEW_RULE,
         DROP;
 
         void applyTo(Table table) {
-            Csv rows = Csv.of("sku,note\nk1,colleague\nbetween,colleague\n");
+            String rows = "sku,note\nk1,colleague\nbetween,colleague\n";
             switch (this) {
                 case NONE -> {}
                 case EDIT -> table.put("between", Map.of("note", "colleague"));
-                case MERGE -> table.merge(rows);
+                case MERGE -> table.merge(fitting(table, rows));
                 case UNDO_AND_MERGE -> {
-                    table.upload(table.merge(Csv.of("sku,note\nk1,slip\n")).upload())
+                    table.upload(table.merge(fitting(table, "sku,note\nk1,slip\n")).upload())
                             .undo();
                     MERGE.applyTo(table);
                 }
-                case REPLACE -> table.replace(rows);
-                case REPEAT -> table.replace(Csv.of(SECOND));
+                case REPLACE -> table.replace(fitting(table, rows));
+                case REPEAT -> table.replace(fitting(table, SECOND));
                 case RESTORE_AND_EDIT -> {
                     table.restore(1);
                     EDIT.applyTo(table);
                 }
+                case NEW_COLUMN -> table.addColumns(List.of("colleagues"));
+                case NEW_RULE -> table.setRules(Map.of("note", ColumnRule.ANY.maxLength(1)));
                 case DROP -> table.drop();
             }
+        }
+
+        private static Csv fitting(Table table, String rows) {
+            return Csv.of(table.info().columns().contains("owner") ? rows.replace("\n", ",owner\n") : rows);
         }
     }
 
@@ -222,7 +232,9 @@ class RetryMatrixTest {
         boolean isMerge = test.name().contains("merge");
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));
-        if (test.change() == Change.NONE
+        if (test.change() == Change.NEW_COLUMN || test.change() == Change.NEW_RULE) {
+            assertThat(outcome).isIn(behindGate(test, hadBase, new Told.Committed(before.version() + 1)));
+        } else if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
                 || (isNewPipe && test.change() != Change.DROP)
                 || meetsMerge
@@ -240,6 +252,22 @@ class RetryMatrixTest {
         if (hadBase || meetsMerge) {
             assertThat(after.hasColleaguesRow()).isEqualTo(before.hasColleaguesRow());
         }
+    }
+
+    /** An upload that is still open passes by the rules of its opening. For the columns, a base is enough. */
+    private static List<Told> behindGate(Case test, boolean hadBase, Told committed) {
+        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*") || (hadBase && test.shape() == Shape.PARTS)) {
+            return List.of(committed);
+        }
+        if (test.change() == Change.NEW_RULE) {
+            return List.of(new Told.Refused("rule_violation"));
+        }
+        if (hadBase || test.name().matches("(put|patch|batch|.*as.edits).*")) {
+            return List.of(committed);
+        }
+        // Half a body may or may not have opened the upload.
+        Told refused = new Told.Refused("schema_mismatch");
+        return test.cut() == Cut.MID_BODY ? List.of(committed, refused) : List.of(refused);
     }
 
     private Told send(Call call, URI node, Target target) {
