@@ -282,6 +282,16 @@ export function everyday() {
     assert.deepEqual((await cluster.call("GET", `${table}/rows`)).rows, [{ key: "k1", new: "fixed" }]);
   });
 
+  it("passes the limit on removals of a table that may shrink", async () => {
+    await openTable("key,value\na,1\nb,2\n");
+    await cluster.call("PATCH", table, { allow_shrink: true, max_removed_percent: 10 });
+    await page.reload();
+    await dropFile("few.csv", "key,value\na,1\n");
+    await button("The file is whole").click();
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 1 row");
+  });
+
   it("saves the settings for clashes, which uploads then follow", async () => {
     await openTable();
     await colleagueSets("web-1", { tier: "fixed" });

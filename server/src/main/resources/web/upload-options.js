@@ -38,6 +38,8 @@ export class UploadOptions extends State {
   reading = readingOptions();
   #isOpen = state({ file: false, reading: false });
   #description;
+  /** Whether the table's settings already pass all that the option would. */
+  #shrinksFreely = false;
 
   /** @param {Description | null} description of the table, when the file was chosen */
   constructor(description) {
@@ -45,8 +47,9 @@ export class UploadOptions extends State {
     this.#description = description;
     this.#isOpen.file = !description;
     if (!description) return;
-    const { on_clash, allow_shrink, overwrite_edits } = description.settings;
-    Object.assign(this.named, { on_clash, allow_shrink });
+    const { on_clash, allow_shrink, max_removed_percent, overwrite_edits } = description.settings;
+    this.#shrinksFreely = allow_shrink && max_removed_percent === null;
+    Object.assign(this.named, { on_clash, allow_shrink: this.#shrinksFreely });
     if (overwrite_edits) this.edits = "overwrite";
   }
 
@@ -60,8 +63,7 @@ export class UploadOptions extends State {
       key: cellsOfLine(named.key),
       match: named.match === "exact" ? null : named.match,
       // Left unsaid, it follows from allow_empty too.
-      allow_shrink:
-        named.allow_shrink === (this.#description?.settings.allow_shrink ?? false) ? null : named.allow_shrink,
+      allow_shrink: named.allow_shrink === this.#shrinksFreely ? null : named.allow_shrink,
       rename: this.renames.filter(({ name }) => name.trim()).map(({ old, name }) => `${old}:${name.trim()}`),
       on_clash: isAs("keep") ? named.on_clash : null,
       on_conflict: isAs("base") ? named.on_conflict : null,

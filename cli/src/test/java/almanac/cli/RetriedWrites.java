@@ -118,7 +118,10 @@ final class RetriedWrites {
                         "merge from a source",
                         to -> to.table().merge(small, to.options().source("tag").ifSource(""))),
                 plain("as edits", to -> to.table().replace(small, to.options().asEditsOf(2))),
-                plain("replace from a source", to -> to.table().replace(small, to.overwriting().source("tag").ifSource(""))),
+                plain(
+                        "replace from a source",
+                        to -> to.table()
+                                .replace(small, to.overwriting().source("tag").ifSource(""))),
                 plain("add a column", to -> to.table().addColumns(List.of("owner"), to.keyed())),
                 plain("restore", to -> to.table().restore(1, to.options())),
                 plain("undo", to -> to.table().upload(to.upload()).undo(to.keyed())),

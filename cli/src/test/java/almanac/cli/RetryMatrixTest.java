@@ -1,6 +1,5 @@
 package almanac.cli;
 
-import almanac.client.ColumnRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.Installation.Result;
@@ -9,6 +8,7 @@ import almanac.cli.RetriedWrites.Command;
 import almanac.cli.RetriedWrites.Shape;
 import almanac.cli.RetriedWrites.Target;
 import almanac.client.Almanac;
+import almanac.client.ColumnRule;
 import almanac.client.Csv;
 import almanac.client.Outcome;
 import almanac.client.RefusedException;
@@ -80,7 +80,8 @@ class RetryMatrixTest {
                 case EDIT -> table.put("between", Map.of("note", "colleague"));
                 case MERGE -> table.merge(fitting(table, rows));
                 case UNDO_AND_MERGE -> {
-                    table.upload(table.merge(fitting(table, "sku,note\nk1,slip\n")).upload())
+                    table.upload(table.merge(fitting(table, "sku,note\nk1,slip\n"))
+                                    .upload())
                             .undo();
                     MERGE.applyTo(table);
                 }
@@ -256,7 +257,8 @@ class RetryMatrixTest {
 
     /** An upload that is still open passes by the rules of its opening. For the columns, a base is enough. */
     private static List<Told> behindGate(Case test, boolean hadBase, Told committed) {
-        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*") || (hadBase && test.shape() == Shape.PARTS)) {
+        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*")
+                || (hadBase && test.shape() == Shape.PARTS)) {
             return List.of(committed);
         }
         if (test.change() == Change.NEW_RULE) {
