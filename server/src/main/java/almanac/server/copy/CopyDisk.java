@@ -35,7 +35,7 @@ final class CopyDisk {
     }
 
     /** A file that is being written, perhaps over an old one. Closing it cuts off what is left of that. */
-    static final class Draft implements ObjectStore.Sink, AutoCloseable {
+    final class Draft implements ObjectStore.Sink, AutoCloseable {
         private final Path path;
         private final Opening opening;
         private @Nullable FileChannel channel;
@@ -44,6 +44,10 @@ final class CopyDisk {
         private Draft(Path path, Opening opening) {
             this.path = path;
             this.opening = opening;
+        }
+
+        boolean isInMemory() {
+            return CopyDisk.this.isInMemory();
         }
 
         /** The file is opened only now, so that a download that never starts doesn't use up a spare one. */

@@ -1,6 +1,5 @@
 package almanac.server.copy;
 
-import almanac.engine.port.ObjectStore;
 import almanac.format.bytes.Address;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Output;
@@ -25,8 +24,8 @@ final class MadeFile {
 
     private MadeFile() {}
 
-    static void write(Path path, Consumer<Output> content, ObjectStore.Sink sink) {
-        Steps steps = new Steps(sink);
+    static void write(Path path, Consumer<Output> content, CopyDisk.Draft draft) {
+        Steps steps = new Steps(draft);
         content.accept((bytes, length) -> steps.add(ByteBuffer.wrap(bytes, 0, length)));
         steps.add(ByteBuffer.wrap(bytesOf(checkOfName(path))));
         steps.add(ByteBuffer.wrap(bytesOf(steps.checksum())));

@@ -7,7 +7,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Gathers the pieces of a file, which come in order, into writes of 2 MiB. Linux then keeps and maps it in huge pages, which
- * spares faults now and lookups' TLB misses later. It sums them on the way. A thread has one at a time.
+ * spares faults now and lookups' TLB misses later. A RAM disk's file has its pages already, so its steps stay within a core's cache.
+ * It sums the pieces on the way. A thread has one at a time.
  */
 final class Steps implements ObjectStore.Sink {
     private static final int STEP_BYTES = 2 << 20;
@@ -22,11 +23,12 @@ final class Steps implements ObjectStore.Sink {
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(STEP_BYTES));
 
     private final ObjectStore.Sink file;
-    private final ByteBuffer step = BUFFERS.get().clear();
+    private final ByteBuffer step;
     private final CRC32C crc = new CRC32C();
     private long written;
 
-    Steps(ObjectStore.Sink file) {
+    Steps(CopyDisk.Draft file) {
+        step = BUFFERS.get().slice(0, file.isInMemory() ? SUMMED_BYTES : STEP_BYTES);
         this.file = file;
     }
 
@@ -48,7 +50,11 @@ final class Steps implements ObjectStore.Sink {
             }
             int bytes = Math.min(SUMMED_BYTES, Math.min(step.remaining(), piece.remaining()));
             crc.update(piece.slice(piece.position(), bytes));
-            step.put(piece.slice(piece.position(), bytes));
+            if (bytes == step.capacity() && piece.isDirect()) {
+                write(piece.slice(piece.position(), bytes));
+            } else {
+                step.put(piece.slice(piece.position(), bytes));
+            }
             piece.position(piece.position() + bytes);
         }
     }
@@ -66,9 +72,13 @@ final class Steps implements ObjectStore.Sink {
     }
 
     private void flush() {
-        int bytes = step.position();
-        file.accept(written, step.flip());
-        written += bytes;
+        write(step.flip());
         step.clear();
+    }
+
+    private void write(ByteBuffer bytes) {
+        long position = written;
+        written += bytes.remaining();
+        file.accept(position, bytes);
     }
 }

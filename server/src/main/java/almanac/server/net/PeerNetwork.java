@@ -23,6 +23,7 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.SocketAddress;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class PeerNetwork {
     private static final String ERA_HEADER = "almanac-era";
     private static final String MARKED_HEADER = "almanac-store-was-marked";
 
+    static final int CONNECT_MILLIS = 1000;
     private static final Duration CLOSING = Duration.ofSeconds(5);
 
     /** The first is sent, and all are accepted. */
@@ -59,6 +62,7 @@ public final class PeerNetwork {
     private volatile BooleanSupplier storeWasMarked = () -> false;
     private final BulkLinks bulkLinks = new BulkLinks();
     private final Addresses addresses;
+    private final Downloader downloader;
     private volatile Set<String> otherHosts = Set.of();
 
     /** A network without TLS, whatever the cluster uses. For tests. */
@@ -98,6 +102,7 @@ public final class PeerNetwork {
         this.addresses = new Addresses(names);
 
         this.tls = tls;
+        this.downloader = new Downloader(addresses, tls);
         this.secrets = List.of(secret);
     }
 
@@ -176,7 +181,7 @@ public final class PeerNetwork {
         HttpClientOptions options = new HttpClientOptions()
                 .setTcpNoDelay(true)
                 .setKeepAlive(true)
-                .setConnectTimeout(1000)
+                .setConnectTimeout(CONNECT_MILLIS)
                 .setVerifyHost(true);
         if (tls != null) {
             tls.secure(options);
@@ -223,6 +228,11 @@ public final class PeerNetwork {
                             }
                         }),
                         _ -> addresses.doubt(host));
+    }
+
+    /** Sends a GET, and blocks. The patience applies to the wait for the answer, and then to each pause in its body. */
+    public Download download(RequestOptions request, LongPredicate givesUpAfterMillis) throws IOException {
+        return downloader.get(request, givesUpAfterMillis);
     }
 
     /** From now on, each request names the era of the cluster's history that this node is in, if it knows one. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Tls {
     private final @Nullable PemKeyCertOptions identity;
     private final Buffer authorities;
+    private @Nullable SslContext calling;
 
     private Tls(ClusterConfig cluster, @Nullable PemKeyCertOptions identity) {
         this.identity = identity;
@@ -75,6 +76,19 @@ final class Tls {
                 .setTrustOptions(new PemTrustOptions().addCertValue(authorities));
     }
 
+    /** For a connection without an event loop, which times the handshake itself. */
+    synchronized SslHandler calling(String host, int port) throws SSLException {
+        if (calling == null) {
+            calling = SslContextBuilder.forClient()
+                    .trustManager(stream(authorities))
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build();
+        }
+        SslHandler caller = calling.newHandler(ByteBufAllocator.DEFAULT, host, port);
+        caller.setHandshakeTimeoutMillis(0);
+        return caller;
+    }
+
     private static void requirePlaintextAllowed(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {
         if (self.url().getScheme().equals("https")) {
             throw new UnsafeNetworkException(
@@ -93,12 +107,7 @@ final class Tls {
     private void shakeHandsWithItself(String host, Buffer certificate, Buffer key) throws SSLException {
         SslContext serving =
                 SslContextBuilder.forServer(stream(certificate), stream(key)).build();
-        SslContext calling = SslContextBuilder.forClient()
-                .trustManager(stream(authorities))
-                .endpointIdentificationAlgorithm("HTTPS")
-                .build();
-        SslHandler caller = calling.newHandler(ByteBufAllocator.DEFAULT, host, 0);
-        caller.setHandshakeTimeoutMillis(0);
+        SslHandler caller = calling(host, 0);
         EmbeddedChannel server = new EmbeddedChannel(serving.newHandler(ByteBufAllocator.DEFAULT));
         EmbeddedChannel client = new EmbeddedChannel(caller);
         while (!client.outboundMessages().isEmpty()) {

@@ -31,7 +31,6 @@ final class IncomingBody extends ChannelInboundHandlerAdapter implements Seal.So
     private final LongPredicate givesUpAfterMillis;
     private int waitingBytes;
     private boolean ended;
-    private boolean complete;
     private boolean closed;
 
     /** Takes the connection's next body. Call it on the connection's event loop, before any of that body is read. */
@@ -81,11 +80,6 @@ final class IncomingBody extends ChannelInboundHandlerAdapter implements Seal.So
         }
     }
 
-    /** Whether all that the sender announced has arrived. */
-    synchronized boolean isComplete() {
-        return complete;
-    }
-
     /** Drops the rest of the body as it arrives. */
     @Override
     public synchronized void close() {
@@ -112,7 +106,6 @@ final class IncomingBody extends ChannelInboundHandlerAdapter implements Seal.So
             waitingBytes += chunk.readableBytes();
         }
         ended |= last;
-        complete |= last;
         vertxHandler.channel().config().setAutoRead(ended || waitingBytes < MAX_WAITING_BYTES);
         notifyAll();
     }

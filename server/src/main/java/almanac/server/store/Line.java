@@ -6,6 +6,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.StoreEpoch;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.Download;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -22,6 +23,7 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Set;
@@ -31,7 +33,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop with its own connections to one lane of the store nodes. Any thread may call it. */
@@ -40,9 +41,6 @@ final class Line {
     private static final int MAX_WAITING_PER_NODE = 16_384;
     private static final int PROMPT_QUEUE_MILLIS = 2000;
     private static final int CHECK_MILLIS = 50;
-
-    /** The status of a GET, with the body still to be read and closed. */
-    record Download(int status, int length, IncomingBody body) {}
 
     /** A call that is under way. It is given up, and its connection closed, once its patience runs out. */
     private static final class Call<T> {
@@ -65,18 +63,12 @@ final class Line {
     private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
     private final Lane lane;
     private final PeerNetwork network;
-    private final ToIntFunction<NodeConfig> port;
     private final Context context;
     private final HttpClient client;
     private volatile boolean closed;
     private volatile String epoch = "0";
 
     Line(Vertx loops, Lane lane, PeerNetwork network) {
-        this(loops, lane, network, node -> requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort()));
-    }
-
-    Line(Vertx loops, Lane lane, PeerNetwork network, ToIntFunction<NodeConfig> port) {
-        this.port = port;
         this.lane = lane;
         this.network = network;
         this.context = ((VertxInternal) loops).createEventLoopContext();
@@ -128,22 +120,12 @@ final class Line {
         });
     }
 
-    /** The patience applies to the wait for the answer, and then to each pause in its body. */
-    CompletableFuture<Download> download(NodeConfig node, String path, LongPredicate givesUpAfterMillis) {
-        return start(node, HttpMethod.GET, path, givesUpAfterMillis, (request, call) -> {
-            IncomingBody body = new IncomingBody(request.connection(), givesUpAfterMillis.or(millis -> closed));
-            request.send().onComplete((response, failure) -> {
-                if (failure != null) {
-                    call.fail(failure.toString());
-                    body.abort();
-                    return;
-                }
-                response.exceptionHandler(reportedByTheBody -> {});
-                if (!call.result.complete(new Download(response.statusCode(), contentLength(response), body))) {
-                    body.abort();
-                }
-            });
-        });
+    /** As {@link PeerNetwork#download}. It doesn't use the event loop. */
+    Download download(NodeConfig node, String path, LongPredicate givesUpAfterMillis) throws IOException {
+        if (closed) {
+            throw new IOException("this node is stopping");
+        }
+        return network.download(request(node, HttpMethod.GET, path), givesUpAfterMillis.or(_ -> closed));
     }
 
     /** Fails what is under way. The owner of the event loops closes them. */
@@ -166,8 +148,7 @@ final class Line {
             calls.remove(call);
             sender.set((request, ended) -> request.reset());
         });
-        RequestOptions options = network.request(method, node.host(), port.applyAsInt(node), path)
-                .putHeader(Wire.EPOCH, epoch);
+        RequestOptions options = request(node, method, path);
         if (lane == Lane.PROMPT) {
             // Calls that queue for a frozen node leave the queue before its connections are given up. Otherwise each
             // would then open a connection, all at once, on the loop that the other nodes' calls need.
@@ -187,6 +168,11 @@ final class Line {
             call.fail("this node is stopping");
         }
         return call.result;
+    }
+
+    private RequestOptions request(NodeConfig node, HttpMethod method, String path) {
+        int port = requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort());
+        return network.request(method, node.host(), port, path).putHeader(Wire.EPOCH, epoch);
     }
 
     /** Chunk by chunk, since Netty copies whatever it is given to direct memory at once. */

@@ -3,17 +3,18 @@ package almanac.server.store;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.Download;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.RequestOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Downloads the files that other serving nodes have, so that the store needn't send one to every copy. */
 public interface Neighbours {
@@ -34,37 +35,23 @@ public interface Neighbours {
 
     static Neighbours overHttp(Function<String, NodeConfig> nodes, PeerNetwork network) {
         long silenceMillis = 2000;
-        // One loop takes in about 2 GB a second, and most of an index comes this way after an upload's last byte.
-        int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 3);
-        Vertx loops = PeerNetwork.eventLoops(loopCount);
-        List<Line> lines = Stream.generate(() -> new Line(
-                        loops,
-                        ObjectStore.Lane.BULK,
-                        network,
-                        node -> node.url().getPort()))
-                .limit(loopCount)
-                .toList();
         return (node, name, plainBytes, sink) -> {
-            Line line = lines.get(Math.floorMod(name.hashCode(), loopCount));
-            Line.Download download = line.download(nodes.apply(node), PATH + name, millis -> millis > silenceMillis)
-                    .join();
-            if (download.status() != 200) {
-                // Closing the connection would fail the next call, which the pool may have given it to already.
-                download.body().close();
-                throw new IOException(node + " answered " + download.status());
-            }
-            try {
-                int length = download.length();
+            NodeConfig source = nodes.apply(node);
+            RequestOptions request =
+                    network.request(HttpMethod.GET, source.host(), source.url().getPort(), PATH + name);
+            try (Download download = network.download(request, millis -> millis > silenceMillis)) {
+                if (download.status() != 200) {
+                    throw new IOException(node + " answered " + download.status());
+                }
+                long length = download.length();
                 if (length > plainBytes) {
                     throw new IOException(node + " answered with " + length + " bytes");
                 }
                 ByteBuffer piece = SealedReader.PIECE.get();
                 for (int position = 0; position < length; position += piece.capacity()) {
-                    download.body().fill(piece.clear().limit(Math.min(piece.capacity(), length - position)));
+                    download.fill(piece.clear().limit((int) Math.min(piece.capacity(), length - position)));
                     sink.accept(position, piece.flip());
                 }
-            } finally {
-                download.body().abort();
             }
         };
     }

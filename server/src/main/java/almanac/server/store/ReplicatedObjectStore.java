@@ -45,7 +45,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final Turns shortPuts;
 
     private final ExecutorService sealers = Threads.pool("store-seal", 4);
-    private final ExecutorService streams = Threads.pool("store-stream", 16);
+    private final ExecutorService streams = Threads.pool(16, Threads.yielding("store-stream"));
 
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network) {
         int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);

@@ -10,10 +10,12 @@ import almanac.server.config.TlsFiles;
 import almanac.server.store.StoreCluster;
 import io.vertx.core.Completable;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.impl.FileResolverImpl;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.internal.VertxInternal;
@@ -22,13 +24,16 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -135,6 +140,43 @@ class PeerNetworkTest {
             assertThatThrownBy(() -> call(vertx, foreign, "127.0.0.1", port)).isInstanceOf(SSLHandshakeException.class);
         } finally {
             vertx.close().await();
+        }
+    }
+
+    @Test
+    void aDownloadChecksItsPeerAlikeAndOutlastsAConnectionThatWasClosedWhileIdle() throws IOException {
+        PeerNetwork own = network(cluster("own", TLS, "127.0.0.1"));
+        PeerNetwork foreign = network(cluster("foreign", TLS, "127.0.0.1"));
+        byte[] body = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(body);
+        List<HttpConnection> connections = new CopyOnWriteArrayList<>();
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            int port = vertx.createHttpServer(own.serverOptions("127.0.0.1", 0))
+                    .connectionHandler(connections::add)
+                    .requestHandler(request -> request.response().end(Buffer.buffer(body)))
+                    .listen()
+                    .await()
+                    .actualPort();
+            assertThat(download(own, "127.0.0.1", port)).isEqualTo(body);
+            assertThat(download(own, "127.0.0.1", port)).isEqualTo(body);
+            connections.getLast().close().await();
+            assertThat(download(own, "127.0.0.1", port)).isEqualTo(body);
+
+            assertThatThrownBy(() -> download(own, "localhost", port)).hasStackTraceContaining("SSLHandshakeException");
+            assertThatThrownBy(() -> download(foreign, "127.0.0.1", port))
+                    .hasStackTraceContaining("SSLHandshakeException");
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private static byte[] download(PeerNetwork from, String host, int port) throws IOException {
+        try (Download download =
+                from.download(from.request(HttpMethod.GET, host, port, "/"), millis -> millis > 60_000)) {
+            ByteBuffer body = ByteBuffer.allocate((int) download.length());
+            download.fill(body);
+            return body.array();
         }
     }
 

@@ -1,0 +1,134 @@
+package almanac.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CodecException;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP connection that its user's own thread drives, so a large body is read into that core's cache and wakes no event
+ * loop. Netty only decodes and decrypts. One thread at a time.
+ */
+final class BlockingConnection {
+    private static final int READ_BYTES = 128 << 10;
+    private static final int CHECK_MILLIS = 50;
+
+    private final SocketChannel socket;
+    private final Selector selector;
+    private final EmbeddedChannel codecs = new EmbeddedChannel();
+
+    BlockingConnection() throws IOException {
+        socket = SocketChannel.open();
+        try {
+            selector = Selector.open();
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    void connect(InetSocketAddress address, @Nullable SslHandler tls, LongPredicate givesUpAfterMillis)
+            throws IOException {
+        codecs.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+        if (tls != null) {
+            codecs.pipeline().addLast(tls);
+        }
+        codecs.pipeline()
+                .addLast(new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(READ_BYTES), false, false));
+        socket.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+        socket.connect(address);
+        for (long startNanos = System.nanoTime(); !socket.finishConnect(); ) {
+            await(SelectionKey.OP_CONNECT, startNanos, givesUpAfterMillis);
+        }
+    }
+
+    /** It leaves with the next {@link #receive}. */
+    void send(HttpObject request) {
+        codecs.writeOutbound(request);
+    }
+
+    /** The caller releases it. Throws {@link EOFException} if the connection has closed or broken. */
+    HttpObject receive(LongPredicate givesUpAfterMillis) throws IOException {
+        try {
+            for (long startNanos = System.nanoTime(); codecs.inboundMessages().isEmpty(); ) {
+                if (!write()) {
+                    await(SelectionKey.OP_WRITE, startNanos, givesUpAfterMillis);
+                } else if (!read()) {
+                    await(SelectionKey.OP_READ, startNanos, givesUpAfterMillis);
+                }
+            }
+        } catch (SocketTimeoutException e) {
+            throw e;
+        } catch (IOException | CodecException e) {
+            throw (EOFException) new EOFException("the connection has ended: " + e.getMessage()).initCause(e);
+        }
+        HttpObject received = codecs.readInbound();
+        if (received.decoderResult().isFailure()) {
+            ReferenceCountUtil.release(received);
+            throw new IOException(
+                    "the answer is not HTTP", received.decoderResult().cause());
+        }
+        return received;
+    }
+
+    void close() {
+        try (socket;
+                selector) {
+            codecs.finishAndReleaseAll();
+        } catch (IOException | CodecException _) {
+            // Nothing more was wanted of it.
+        }
+    }
+
+    /** Returns whether all has left. */
+    private boolean write() throws IOException {
+        while (codecs.outboundMessages().peek() instanceof ByteBuf bytes) {
+            if (bytes.skipBytes(socket.write(bytes.nioBuffer())).isReadable()) {
+                return false;
+            }
+            ReferenceCountUtil.release(codecs.outboundMessages().remove());
+        }
+        return true;
+    }
+
+    /** Returns whether any bytes had come. */
+    private boolean read() throws IOException {
+        ByteBuf bytes = codecs.alloc().directBuffer(READ_BYTES);
+        try {
+            ByteBuffer room = bytes.nioBuffer(0, READ_BYTES);
+            int length = socket.read(room);
+            if (length < 0) {
+                throw new EOFException("the other node has closed it");
+            }
+            codecs.writeInbound(bytes.writerIndex(length).retain());
+            return length > 0;
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void await(int readiness, long startNanos, LongPredicate givesUpAfterMillis) throws IOException {
+        if (givesUpAfterMillis.test((System.nanoTime() - startNanos) / 1_000_000)
+                || Thread.currentThread().isInterrupted()) {
+            throw new SocketTimeoutException("the other node is silent");
+        }
+        socket.register(selector, readiness);
+        selector.select(_ -> {}, CHECK_MILLIS);
+    }
+}
