@@ -36,13 +36,13 @@ void run(Path path, Arena arena) throws Exception {
     OpenRows open = new OpenRows(set, hash, files.stream().map(file -> held(arena, file.inlineBytes())).toList());
     IndexLayout layout = new IndexLayout(open);
     List<Source> index = new ArrayList<>();
-    for (int partition = 0; partition < layout.partitions(); partition++) {
+    for (int partition = 0; partition < layout.files(); partition++) {
         int number = partition;
         var bytes = new ByteArrayOutputStream();
         IndexWriter.write(open, layout, number, (piece, length) -> bytes.write(piece, 0, length));
         index.add(held(arena, bytes.toByteArray()));
         for (int run = 0; run < Integer.getInteger("indexes", 4); run++) {
-            time("index", set.rows() / layout.partitions(), () -> IndexWriter.write(open, layout, number, (_, _) -> {}));
+            time("index", set.rows() / layout.files(), () -> IndexWriter.write(open, layout, number, (_, _) -> {}));
         }
     }
     TableView view = new TableView(1, new Schema(List.of("k"), 0), hash, List.of(), new IndexedRows(open, layout, StripeSet.ALL, index));
@@ -61,7 +61,7 @@ void run(Path path, Arena arena) throws Exception {
     }
     double rows = set.rows(), stored = files.stream().mapToLong(FileRef::length).sum();
     System.out.printf("%-12s B: text %5.1f stored %5.1f copy %5.1f | ns:", path.getFileName(), text.length / rows,
-            stored / rows, (stored + (double) layout.fileBytes() * layout.partitions()) / rows);
+            stored / rows, (stored + (double) layout.fileBytes() * layout.files()) / rows);
     times.forEach((stage, all) -> System.out.printf(" %s %4.0f", stage, all.stream().sorted().toList().get(all.size() / 2)));
     System.out.println();
 }

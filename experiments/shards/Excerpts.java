@@ -52,7 +52,7 @@ public class Excerpts {
             long cut = cpu();
             OpenRows open = new OpenRows(set, HASH, sources);
             IndexLayout layout = new IndexLayout(open);
-            IndexedRows indexed = new IndexedRows(open, layout, stripes, stripes.shards(layout.partitions()).stream()
+            IndexedRows indexed = new IndexedRows(open, layout, stripes, stripes.shards(layout.files()).stream()
                     .map(partition -> written(arena, out -> IndexWriter.write(open, layout, partition, out))).toList());
             long done = cpu(), held = stripes.partOf(set.rows());
             TableView view = new TableView(1, new Schema(List.of("id", "a", "b"), 0), HASH, List.of(), indexed);

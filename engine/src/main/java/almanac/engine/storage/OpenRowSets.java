@@ -22,6 +22,7 @@ import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,29 +56,20 @@ public final class OpenRowSets {
     public record Partners(List<String> others, int place) {
         public static final Partners NONE = new Partners(List.of(), 0);
 
-        /** A partner has made about so many of its pieces by the time this node has. */
-        private static final int LEAD_PIECES = 12;
-
         /** Whom to ask for a piece, before making it. */
         record Turn(int piece, List<String> asked) {}
 
-        /** Each of so many pieces once. The partners' are fetched while this node makes its own, a little behind their making. */
+        /** Each of so many pieces once: this node's own, and then its partners', in the order in which they make them. */
         List<Turn> turns(int pieces) {
             int nodes = others.size() + 1;
-            List<Turn> turns = new ArrayList<>();
-            for (int step = 0; turns.size() < pieces; step++) {
-                for (int ahead = 0; ahead < nodes; ahead++) {
-                    int maker = (place + ahead) % nodes;
-                    int inShare = ahead == 0 ? step : step - LEAD_PIECES;
-                    int piece = pieces * maker / nodes + inShare;
-                    if (inShare >= 0 && piece < pieces * (maker + 1) / nodes) {
+            return IntStream.range(0, pieces)
+                    .mapToObj(piece -> {
                         List<String> asked = new ArrayList<>(others);
-                        Collections.rotate(asked, 1 - ahead);
-                        turns.add(new Turn(piece, asked));
-                    }
-                }
-            }
-            return turns;
+                        Collections.rotate(asked, 1 - Math.floorMod(piece - place, nodes));
+                        return new Turn(piece, asked);
+                    })
+                    .sorted(Comparator.comparing(turn -> turn.piece() % nodes != place))
+                    .toList();
         }
     }
 
@@ -302,7 +294,7 @@ public final class OpenRowSets {
     private IndexedRows index(OpenRows rows, StripeSet stripes, Partners partners, Residence residence) {
         long startMillis = scheduler.monotonicMillis();
         IndexLayout layout = new IndexLayout(rows);
-        List<Integer> partitions = stripes.shards(layout.partitions());
+        List<Integer> numbers = stripes.shards(layout.files());
         List<String> names = indexNames(new Holding(rows.set(), stripes), layout);
         List<CompletableFuture<MemorySegment>> index =
                 new ArrayList<>(names.stream().map(disk::find).toList());
@@ -315,7 +307,7 @@ public final class OpenRowSets {
                 index.set(place, disk.makeWith(turn.asked(), names.get(place), layout.fileBytes(), output -> {
                     try {
                         made.incrementAndGet();
-                        IndexWriter.write(rows, layout, partitions.get(place), output);
+                        IndexWriter.write(rows, layout, numbers.get(place), output);
                     } catch (CorruptFileException | InternalError e) {
                         // The error is how Java reports a mapped page that can't be read.
                         metDamage.set(true);
@@ -330,7 +322,7 @@ public final class OpenRowSets {
         }
         if (rows.set().rows() >= LOGGED_ROWS) {
             LOG.info(
-                    "The index of {} rows took {} ms. Of its {} partitions {} were made here",
+                    "The index of {} rows took {} ms. Of its {} files {} were made here",
                     rows.set().rows(),
                     scheduler.monotonicMillis() - startMillis,
                     names.size(),
@@ -386,13 +378,13 @@ public final class OpenRowSets {
                 .handle((_, _) -> true));
     }
 
-    /** A name is open only once, so it has the stripes too, though a partition's bytes don't depend on them. */
+    /** A name is open only once, so it has the stripes too, though a file's bytes don't depend on them. */
     private static List<String> indexNames(Holding holding, IndexLayout layout) {
         StripeSet stripes = holding.stripes();
         String prefix = "index/" + Ids.text(holding.set().id()) + "/" + Ids.text(layout.id()) + "/"
                 + (stripes.isAll() ? "" : Ids.text(stripes.id()) + "/");
-        return stripes.shards(layout.partitions()).stream()
-                .map(partition -> prefix + partition)
+        return stripes.shards(layout.files()).stream()
+                .map(file -> prefix + file)
                 .toList();
     }
 }

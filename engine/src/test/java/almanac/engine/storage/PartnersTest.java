@@ -28,7 +28,7 @@ class PartnersTest {
         List<Integer> ofC = new Partners(List.of("a", "b"), 2)
                 .turns(256).stream().map(Partners.Turn::piece).toList();
 
-        assertThat(ofA).filteredOn(turn -> turn.piece() >= 170).hasSize(86).allSatisfy(turn -> {
+        assertThat(ofA).filteredOn(turn -> turn.piece() % 3 == 2).hasSize(85).allSatisfy(turn -> {
             assertThat(turn.asked()).containsExactly("c", "b");
             assertThat(ofA.indexOf(turn)).isGreaterThan(ofC.indexOf(turn.piece()));
         });

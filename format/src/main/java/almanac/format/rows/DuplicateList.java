@@ -82,7 +82,7 @@ public final class DuplicateList {
     }
 
     /** The records of a slice's {@link Duplicate}s, in key order. The file is that of its partition. */
-    static byte[] read(OpenRows rows, IndexLayout layout, IndexFile file, Slice slice) {
+    static byte[] read(OpenRows rows, IndexLayout layout, IndexPartition file, Slice slice) {
         Checks checks = new Checks();
         FrameReader reader = new FrameReader(0);
         RecordSorter sorter = new RecordSorter(rows.hash(), 0);

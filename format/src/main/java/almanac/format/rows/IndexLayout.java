@@ -7,7 +7,7 @@ import almanac.format.keyed.Slice;
 
 /**
  * Where things are in the index of some rows. Every node makes the same bytes. The top bits of a key's hash choose its
- * partition, which is an {@link IndexFile}. Lower bits choose a group of its lines, and one of those.
+ * partition, which is an {@link IndexPartition}. Lower bits choose a group of its lines, and one of those.
  *
  * <pre>
  * line   64 bytes: a tag for each slot (a byte of the hash; 0 is empty), an entry for each, a check (int).
@@ -26,7 +26,10 @@ public final class IndexLayout {
     /** With the tag, they keep the reads for an absent key near one in a hundred. */
     private static final int LEAST_MORE_BITS = 3;
 
-    /** A partition is one thread's work. It has at most so much, until each stripe is a partition. */
+    /** A file is one thread's work. Each costs a mapping, and a round trip if another node makes it. */
+    private static final int USUAL_FILES = 64;
+
+    /** A partition has at most so much, until each stripe is a partition. */
     private static final long PARTITION_ROWS = 256 << 10;
 
     private static final long PARTITION_RECORD_BYTES = 32 << 20;
@@ -47,6 +50,7 @@ public final class IndexLayout {
     /** Of each partition. */
     final int groups;
 
+    private final int files;
     private final int usualRows;
 
     private final long salt;
@@ -54,16 +58,17 @@ public final class IndexLayout {
     final int entryBits;
 
     public IndexLayout(OpenRows rows) {
-        this(rows, 0);
+        this(rows, 0, USUAL_FILES);
     }
 
-    IndexLayout(OpenRows rows, int leastPositionBits) {
+    IndexLayout(OpenRows rows, int leastPositionBits, int usualFiles) {
         long salts = rows.set().id();
         for (int frame = 0; frame < rows.frames(); frame++) {
             salts = (salts + rows.frame(frame).frame().salt()) * 0xbf58476d1ce4e5b9L;
         }
         salt = salts;
         partitionBits = partitionBitsOf(rows.set());
+        files = Math.max(rows.set().shards(), Math.min(partitions(), usualFiles));
         positionBits = Math.max(leastPositionBits, Words.width(rows.positions()));
         slots = Math.min(MAX_SLOTS, CHECKED_BYTES * Byte.SIZE / (Byte.SIZE + LEAST_MORE_BITS + positionBits));
         entryBits = Math.min(MAX_ENTRY_BITS, CHECKED_BYTES * Byte.SIZE / slots - Byte.SIZE);
@@ -92,9 +97,18 @@ public final class IndexLayout {
         return 1 << partitionBits;
     }
 
-    /** About those of a partition. */
+    /** Each has an equal range of partitions, end to end, and lies within one shard. */
+    public int files() {
+        return files;
+    }
+
+    int partitionsPerFile() {
+        return partitions() / files;
+    }
+
+    /** About those of a file. */
     public long fileBytes() {
-        return (long) groups * groupLinesFor(usualRows) * LINE_BYTES;
+        return (long) partitionsPerFile() * groups * groupLinesFor(usualRows) * LINE_BYTES;
     }
 
     int usualGroupRows() {
@@ -118,7 +132,7 @@ public final class IndexLayout {
         return (int) ((hash >>> (LINE_SHIFT + LINE_BITS) & ~(-1L << GROUP_BITS)) * groups >>> GROUP_BITS);
     }
 
-    int line(long hash, IndexFile partition) {
+    int line(long hash, IndexPartition partition) {
         return group(hash) * partition.groupLines() + lineOfWaiting(lineBitsOnTop(hash), partition.groupLines());
     }
 

@@ -27,8 +27,14 @@ public final class IndexWriter {
         keys = new PackedKeys(rows.hash());
     }
 
-    /** Every block that has rows of the partition is checked. */
-    public static void write(OpenRows rows, IndexLayout layout, int partition, Output output) {
+    /** Writes the partitions of a file. Every block that has rows of theirs is checked. */
+    public static void write(OpenRows rows, IndexLayout layout, int file, Output output) {
+        for (int inFile = 0; inFile < layout.partitionsPerFile(); inFile++) {
+            writePartition(rows, layout, file * layout.partitionsPerFile() + inFile, output);
+        }
+    }
+
+    private static void writePartition(OpenRows rows, IndexLayout layout, int partition, Output output) {
         DuplicateList duplicates = new DuplicateList(layout);
         WaitingRows waiting = new WaitingRows(rows, layout, duplicates);
         IndexWriter writer = new IndexWriter(rows, waiting);
@@ -44,7 +50,7 @@ public final class IndexWriter {
         }
         int count = lines.finish();
         long salt = layout.salt(partition);
-        IndexFile.writeEnd(groupLines, count, duplicates.write(waiting, salt, count, output), salt, output);
+        IndexPartition.writeEnd(groupLines, count, duplicates.write(waiting, salt, count, output), salt, output);
         waiting.release();
     }
 

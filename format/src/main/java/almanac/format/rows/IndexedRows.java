@@ -33,21 +33,28 @@ public final class IndexedRows {
     private final OpenRows rows;
     private final IndexLayout layout;
     private final StripeSet stripes;
-    private final IndexFile[] index;
+    private final IndexPartition[] index;
     private final int usualRowBytes;
 
-    /** Each partition of these stripes has its file, in order. */
+    /** The files are those of these stripes, in order. */
     public IndexedRows(OpenRows rows, IndexLayout layout, StripeSet stripes, List<? extends Source> indexFiles) {
         this.rows = rows;
         this.layout = layout;
         this.usualRowBytes =
                 (int) (rows.set().recordBytes() / Math.max(1, rows.set().rows()));
         this.stripes = stripes;
-        index = new IndexFile[layout.partitions()];
-        Arrays.fill(index, new IndexFile(MISSING, 0, 0, 0));
+        index = new IndexPartition[layout.partitions()];
+        Arrays.fill(index, new IndexPartition(MISSING, 0, 0, 0, 0));
         Iterator<? extends Source> files = indexFiles.iterator();
-        stripes.shards(layout.partitions())
-                .forEach(partition -> index[partition] = IndexFile.open(files.next(), layout.salt(partition)));
+        for (int file : stripes.shards(layout.files())) {
+            Source source = files.next();
+            long end = source.size();
+            int first = file * layout.partitionsPerFile();
+            for (int partition = first + layout.partitionsPerFile() - 1; partition >= first; partition--) {
+                index[partition] = IndexPartition.before(end, source, layout.salt(partition));
+                end = index[partition].origin();
+            }
+        }
     }
 
     public StripeSet stripes() {

@@ -14,7 +14,7 @@ public final class RowSearch {
 
     private final OpenRows rows;
     private final IndexLayout layout;
-    private final IndexFile[] index;
+    private final IndexPartition[] index;
     private final Misses misses;
     private final Checks checks = new Checks();
     private final FrameReader reader = new FrameReader(0);
@@ -36,7 +36,7 @@ public final class RowSearch {
     @SuppressWarnings("unused")
     private int loaded;
 
-    RowSearch(OpenRows rows, IndexLayout layout, IndexFile[] index, int mostKeys) {
+    RowSearch(OpenRows rows, IndexLayout layout, IndexPartition[] index, int mostKeys) {
         this.rows = rows;
         this.layout = layout;
         this.index = index;
@@ -102,14 +102,14 @@ public final class RowSearch {
     /** Each with the next line, in which a full one goes on. */
     private void loadLines(long[] hashes, int from, int to) {
         for (int key = from; key < to; key++) {
-            IndexFile partition = index[layout.partition(hashes[key])];
-            int first = layout.line(hashes[key], partition);
+            IndexPartition partition = index[layout.partition(hashes[key])];
+            long first = partition.offsetOfLine(layout.line(hashes[key], partition));
             Source lines = partition.source();
             MemorySegment bytes = lines.inMemory();
             if (bytes == null) {
-                loaded += lines.expect((long) first * IndexLayout.LINE_BYTES, 2 * IndexLayout.LINE_BYTES);
+                loaded += lines.expect(first, 2 * IndexLayout.LINE_BYTES);
             } else {
-                misses.add(bytes, (long) first * IndexLayout.LINE_BYTES);
+                misses.add(bytes, first);
             }
         }
         misses.load();
@@ -158,7 +158,7 @@ public final class RowSearch {
     private long candidate(long hash, int skipped) {
         int partition = layout.partition(hash);
         for (int number = layout.line(hash, index[partition]); ; number++) {
-            index[partition].source().copy((long) number * IndexLayout.LINE_BYTES, line, 0, IndexLayout.LINE_BYTES);
+            index[partition].source().copy(index[partition].offsetOfLine(number), line, 0, IndexLayout.LINE_BYTES);
             checks.verify(line, 0, IndexLayout.CHECKED_BYTES, layout.salt(partition), number);
             for (int same = layout.matches(line, 0, hash); same != 0; same &= same - 1) {
                 long position = layout.positionIn(line, 0, Integer.numberOfTrailingZeros(same), hash);

@@ -62,7 +62,7 @@ class ExcerptTest {
                     open,
                     layout,
                     stripes,
-                    stripes.shards(layout.partitions()).stream()
+                    stripes.shards(layout.files()).stream()
                             .map(partition ->
                                     Source.of(written(out -> IndexWriter.write(open, layout, partition, out))))
                             .toList());

@@ -30,6 +30,10 @@ public final class Loaded {
     final IndexedRows rows;
 
     public Loaded(List<List<List<String>>> chunks, long seed, int positionBits) {
+        this(chunks, seed, positionBits, Integer.MAX_VALUE);
+    }
+
+    Loaded(List<List<List<String>>> chunks, long seed, int positionBits, int indexFiles) {
         hash = new KeyHash(seed);
         RowPacker packer = new Packing(hash, new Learner(0)).packer();
         List<FileRef> files = new ArrayList<>();
@@ -43,8 +47,8 @@ public final class Loaded {
         }
         set = new RowSet(files);
         OpenRows open = new OpenRows(set, hash, local.stream().map(Source::of).toList());
-        IndexLayout layout = new IndexLayout(open, positionBits);
-        for (int partition = 0; partition < layout.partitions(); partition++) {
+        IndexLayout layout = new IndexLayout(open, positionBits, indexFiles);
+        for (int partition = 0; partition < layout.files(); partition++) {
             local.add(index(open, layout, partition));
         }
         rows = new IndexedRows(

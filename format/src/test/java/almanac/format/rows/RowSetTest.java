@@ -58,9 +58,9 @@ class RowSetTest {
     @Example
     void aSetOfManyPartitionsFindsEachKey() {
         var chunks = chunks(600_000, 70_000, row -> List.of("key" + row % 599_000, Integer.toString(row)));
-        Loaded loaded = new Loaded(chunks, 7, 0);
+        Loaded loaded = new Loaded(chunks, 7, 0, 2);
 
-        assertThat(loaded.rows.layout().partitions()).isEqualTo(4);
+        assertThat(loaded.rows.layout()).returns(4, IndexLayout::partitions).returns(2, IndexLayout::files);
         assertFinds(chunks, loaded);
     }
 
