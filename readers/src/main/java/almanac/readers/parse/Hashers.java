@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
 /** Hashes the pieces of all large files side by side. Any thread. */
 final class Hashers {
     /** Enough that no thread runs dry while a reader waits for its socket. */
-    private static final int QUEUED_PIECES_A_THREAD = 3;
+    private static final int QUEUED_PIECES_A_THREAD = 4;
 
     private final Executor threads;
     private final Semaphore roomBytes;

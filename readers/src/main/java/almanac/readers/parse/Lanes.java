@@ -17,7 +17,7 @@ final class Lanes implements AutoCloseable {
     final ExecutorService quick;
     /** The serial part of each large upload: unzipping and cutting. */
     final RankedLane reading;
-    /** Parsing, comparing and packing. */
+    /** Hashing, parsing, comparing and packing. */
     final RankedLane bulk;
 
     final Hashers hashers;
@@ -33,13 +33,15 @@ final class Lanes implements AutoCloseable {
         quick = pool(named("quick"), Math.max(2, threads / 4));
         ExecutorService readers = pool(named("reading"), threads);
         reading = new RankedLane(readers);
-        ExecutorService parsers = pool(yielding.apply("parse-bulk"), threads);
+        ThreadPoolExecutor parsers = pool(yielding.apply("parse-bulk"), threads);
         bulk = new RankedLane(parsers);
-        ThreadPoolExecutor hashing = pool(yielding.apply("parse-hash"), threads);
-        hashing.setRejectedExecutionHandler((task, _) -> task.run());
-        hashers = new Hashers(hashing, threads);
-        inflaters = new Inflaters(hashing, threads, inflatingBytes);
-        pools = List.of(quick, readers, parsers, hashing);
+        // A reader may be waiting for a hash.
+        parsers.setRejectedExecutionHandler((task, _) -> task.run());
+        hashers = new Hashers(bulk.at(() -> Long.MIN_VALUE), threads);
+        ThreadPoolExecutor inflating = pool(yielding.apply("parse-inflate"), threads);
+        inflating.setRejectedExecutionHandler((task, _) -> task.run());
+        inflaters = new Inflaters(inflating, threads, inflatingBytes);
+        pools = List.of(quick, readers, parsers, inflating);
         timer.setRemoveOnCancelPolicy(true);
     }
 

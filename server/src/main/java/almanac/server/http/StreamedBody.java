@@ -27,7 +27,7 @@ final class StreamedBody implements Body {
     private static final int PIECES_AHEAD = 3;
 
     /** Of the largest pieces. They bridge the waits of the reader's threads for a core, which a fast sender can't make up for. */
-    private static final int MOST_PIECES_AHEAD = 6;
+    private static final int MOST_PIECES_AHEAD = 12;
 
     /** What a paused request goes on reading. */
     private static final int PAUSED_BYTES = 4 << 20;

@@ -182,7 +182,7 @@ public final class RunningNode implements AutoCloseable {
                                 // A builder indexes a nightly file's previous one alone, while its sender waits.
                                 Math.clamp(
                                         self.has(Role.SERVE)
-                                                ? Math.min(8, cores * 5 / 8 / Math.max(1, servingHere))
+                                                ? Math.min(8, cores * 3 / 4 / Math.max(1, servingHere))
                                                 : cores / 2,
                                         cluster.spansHosts() ? 4 : 2,
                                         16))),
@@ -191,7 +191,7 @@ public final class RunningNode implements AutoCloseable {
         ParallelRowParser parser = null;
         if (self.has(Role.BUILD)) {
             // Beside lookups, more only fill the machine. See journal/intake.md.
-            int share = servingHere > 0 ? Math.max(Math.min(cores * 5 / 8, 5), cores * 3 / 8) : cores * 5 / 8;
+            int share = servingHere > 0 ? Math.max(Math.min(cores * 5 / 8, 5), cores * 7 / 16) : cores * 5 / 8;
             int threads = (int) cluster.setting("build_threads", Math.max(2, share));
             long heapBytes = Runtime.getRuntime().maxMemory();
             parser = own(new ParallelRowParser(
