@@ -86,7 +86,7 @@ In the first row one store node's host starved it, and its links were paced down
 
 The guards were missed, as they are on these machines with 0.2.0. In the worst window, the replaced table's lookups had a p99 of 33 to 41 ms (35 for 0.2.0), and its edits were visible in 184 to 643 ms (373).
 
-A new table's first replace was slow each time. At 300M rows its shards changed holders at the commit, and five nodes fetched 0.5 to 1.3 GB each after the last byte. Why was not traced.
+A new table's first replace was slow each time. At 300M rows its shards changed holders at the commit, and five nodes fetched 0.5 to 1.3 GB each after the last byte. [The balancer was levelling them](placement.md#a-new-tables-first-replace).
 
 ### A fault 3 s into a replace
 

@@ -35,6 +35,30 @@ ask more nodes after many moves.
 The first way of dealing started each round of copies at the emptiest node. Of 16 shards on 4 nodes with 3 copies, one node got 14 where 12 was even. Going on with the
 node that ended the last round is exact. Where the nodes divide into teams with no higher maximum, as 16 shards on 20 nodes do into six, a team holds the very same shards.
 
+## A new table's first replace
+
+On [20 serving machines](many-builders.md) it took up to 9 s longer than the next ones. The logs of that cluster's first sitting say who indexed how many of the 16 shards, and when:
+
+| After the first load | |
+|---|---|
+| 0 s | 16 nodes have three shards each, and four have none |
+| 57 s, late in the first replace | Those four index seven shards, and again 5 s later, with all the others, for the new file |
+| 72 s | Seven of the 16 index two shards, having given one up |
+
+So dealing and levelling disagreed. The balancer saw idle nodes once it knew the table's size, and moved shards to them in mid-upload. The fullest nodes still had three afterwards, and the teams were broken.
+The slow runs' own logs were not kept, so it is inferred that they had the same cause. Moves of shards had since been put off until a replace ends, which only shifted them to the moment of the switch.
+
+| Option | |
+|---|---|
+| Deal to every node | No teams, so the store sends each shard three times |
+| Never level shards | New nodes would get none |
+| **A node with an even share stands for all of that share** | Chosen. For 4 to 40 nodes and 1 to 64 shards, `ShardingTest` finds no move after a deal, and shards still spread to new nodes |
+
+Reading found three more ways for holders to come late. A whole table could be levelled during its replace, and now is not. A builder went on staging for the old number of shards until its own part of the file had grown by half, and now follows
+the placement. And a file that passed a limit of `auto` with its last bytes was dealt anew at the commit. It now stays where it is staged, if it fits and leaves no node more than twice its due. None of this has been timed on separate machines.
+
+A first load still stages its file again at each limit that it passes, since its size is not known at the start.
+
 ## Disks and memory
 
 | Option | |
@@ -59,4 +83,4 @@ On one machine, with six serving nodes on disks of 150 MB, two copies and 200 lo
 | 16,159 lookups throughout | None failed, none was stale or wrong |
 
 The drain was slow because a node that gains one shard loads all of its shards anew, beside the old ones, and the balancer had counted only the one. It now counts all.
-Keeping each shard's files apart would make a move cost only that shard. That is not built.
+It has since come to [fetch only the shard that it gains](shards.md#a-share-that-changes).

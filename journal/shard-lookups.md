@@ -27,6 +27,7 @@ sent, hedged and finished on the loop that read the request, and the holder answ
 
 Six serving nodes with one event loop each, one node for the other roles and the load generator shared **four cores** of a busy virtual machine. The table had 3M rows. Every answer was checked, and none was wrong.
 These figures compare the cases with each other. The times are mostly waits for a core, and say little of separate machines.
+With more nodes than cores, `almanac up` also leaves out the optimising compiler, which was noticed only [later](#runs-of-reads).
 
 `bench edits --tables 1 --edits 10 --hot-edits 10 --shards N`, over RESP, with half of the lookups of 1 key, a quarter of 10 and a quarter of 100. The serving nodes use 0.6 cores with no lookups, which is taken off.
 
@@ -51,11 +52,47 @@ The first three were run in turn, three times. The last three were run once. At 
 | RESP, 100 keys | 818,900 | 598,200 | 0.73 |
 
 The least that a sharded lookup can cost is a whole one's work, a write and a read on each side, and a copy of the rows. Batches take twice a whole copy's processor time a key, over both nodes. Pipelines take six times as much.
-At first each command made its own call, and they ran at 48,600 a second. Asking once for all the commands of a loop's turn gave 88,400, by itself. What is left is mostly the RESP server's
-handling of a reply that comes later: a charge, several futures and a buffer for each command. One such reply for a run of commands would save most of it, but one lost shard
-would then fail its neighbours' commands too. That is not built.
+At first each command made its own call, and they ran at 48,600 a second. Asking once for all the commands of a loop's turn gave 88,400, by itself. The rest was mostly the RESP server's
+handling of a reply that comes later: a charge, several futures and a buffer for each command.
 
 A node that has all the shards takes the old path, behind one test of its stripes. So three nodes with three copies pay nothing for lookups, whatever the number of shards. That was not timed.
+
+## Runs of reads
+
+A connection's neighbouring reads of one table now wait as one command. The worry was that one lost shard would then fail its neighbours. So a run whose rows come to nothing is taken apart, and each read takes the old way.
+With the only holder of one shard of 16 frozen, a pipeline of 500 gave 466 right answers and 34 errors.
+
+The same layout on **three** cores, `bench lookups --threads 1`, in thousands of keys a second. The builds were not alternated, and other work shared the machine's caches. Every answer was checked.
+
+| Style | Compiler | Whole | 2 shards, before | Now | Ratio to whole |
+|---|---|---|---|---|---|
+| 16 in a pipeline | Quick only | 586, 498, 487 | 59, once | 384, 290, 303 | 0.61 |
+| | Both | 838, 792, 782 | 46, 179, 209 | 159, 413, 470 | 0.52 |
+| 1 key | Quick only | 103, 87, 80 | 18, once | 59, 41, 39 | 0.47 |
+| | Both | 106, 104, 111 | 19, 42, 45 | 46, 56, 73 | 0.53 |
+| 100 keys | Quick only | 925, 919, 875 | 634, once | 768, 650, 639 | 0.71 |
+| | Both | 1,983, 2,175, 2,399 | 688, 1,154, 1,388 | 1,160, 1,232, 1,507 | 0.57 |
+
+Ratios are of medians. The single runs came at a slower moment, when whole copies gave 395, 62 and 676. With both compilers the first two rounds with shards were still compiling, and the last gives 0.60, 0.66 and 0.63.
+
+**Under the mixed load, no gain could be shown.** Through the Java client at 100,000 keys a second, with both compilers and less the idle nodes' 0.39 cores, whole copies took 0.19 cores. Two shards took 0.53 before, and 0.64 and 0.31 now.
+At 3,600 lookups a second a turn of a loop seldom has two, so there is nothing to gather. A whole copy's lookup wakes one thread, which reads once and writes once. One that asks another node wakes three times, with three reads and three writes.
+So where waking is most of the cost, asking one more node takes up to three times as much, and only waiting for company could lower that.
+
+The Java client's `LATER` was a fourth write, and woke the client once more. It now waits up to 2 ms to leave with the reply. That was not timed by itself.
+Requests over HTTP are not gathered. Their calls already share one write for each turn, and they run at 0.8 to 0.9 of a whole copy's rate.
+
+## Routing by key in the client
+
+It is not built. It would bring a single key down to a whole copy's cost, and do nothing for a batch, whose keys must be read at one version.
+
+| Obstacle | |
+|---|---|
+| The client needs the hash's seed | That is one secret for the whole cluster. With it a tenant could choose keys that collide, in its own tables and in any other that it can get keys into |
+| Without the seed, replies could name a key's shard, for the client to remember | It helps only keys that repeat, and gives away up to eight bits of the hash |
+| A client never goes back in versions, so a node that lags must first catch up | On whole copies with 100 edits a second, lookups that went to any of three nodes took 0.37, 0.38 and 0.42 ms on average. In turn with those, lookups that kept to one took 0.24, 0.21 and 0.20. Colder caches are part of that. It is about what asking another node costs on this machine |
+
+Counting wake-ups in the mixed load, it would save a fifth with 2 shards on 6 nodes, and about an eighth with 16 on 20. On a slow network, with single keys and few edits, it would halve the wait.
 
 ## Hedging
 
@@ -80,7 +117,7 @@ Shards make a replace quicker once, and lookups dearer all day, by about one to 
 | Smaller ones if a node has less than that free, or less than four times that of memory | Otherwise the file wouldn't fit, or would push other tables to the disk |
 | A table keeps its number until its file is half as large again as that allows, or has shrunk much | A change deals all shards anew |
 
-The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The second went by the size of a shard, and gave files of 2 to 4 GiB eight. But with 24 copies of shards on 20 nodes some get two, which is no better than four shards. The two sizes are judged from the figures above, and were not tuned.
+The first version gave every large file the even number at once. On 20 nodes, a file of 1.1 GiB would have had 16 shards, to save a second. The second went by the size of a shard, and gave files of 2 to 4 GiB eight. But with 24 copies of shards on 20 nodes some get two, which is no better than four shards. The two sizes are judged from the figures above, and were not tuned. Runs of reads leave the cost of a further node as it was at usual rates, so the rule stands.
 
 ## Under faults
 

@@ -23,7 +23,7 @@ The number of shards is one tagged field. It is part of a row set's id, so the i
 A guess while the file arrives only decides what is staged, and a wrong one is staged again.
 
 A node holds one excerpt of each file, with all of its shards, and not one for each shard. A lookup then has one index, as before, and a node that has every shard takes the old path.
-With one for each shard, 256 shards of 300 files on three nodes would have passed the kernel's limit on mappings. The price is that a node which gains or loses a shard fetches its whole share again.
+With one for each shard, 256 shards of 300 files on three nodes would have passed the kernel's limit on mappings. The price is that a node which gains or loses a shard writes its whole share again.
 
 ## What an excerpt costs
 
@@ -51,6 +51,11 @@ At first an excerpt didn't tell where its bytes are in memory, so a batch's cach
 At first every holder fetched from the store. On 20 serving machines and 6 stores, the stores' links then bounded a replace: each sent over 300 MB/s, while the serving nodes sent nothing,
 and the copies lagged by 1.3 to 5.7 s after the last byte. Holders with the same share have the same excerpts, so now one of them cuts each, and the others fetch it from there.
 That leaves the store one pass to send to the holders, where it had three: six nodes on one machine, with three holders of each shard, took 56 MB from the store for a file of 58. Its gain on separate machines has not been measured.
+
+## A share that changes
+
+Such a node at first fetched all of its new share. It now copies from the excerpt that it has, and asks the store for the blocks that this leaves out. Each block is checked as it is copied, and after any
+failure the file is fetched as before. In `ExcerptTest`, a holder of three shards of 16 fetches under a sixteenth of the file for a fourth, and nothing to give one up. It was not timed. The index is still made anew, and the disk needs room for both shares.
 
 ## Differences stay whole
 
@@ -92,4 +97,4 @@ The first form opened a whole partition of the index, which for a table of up to
 
 - A dry run's duplicates are found by one builder, which opens all of the new file.
 - A copy that loads outside an upload fetches its excerpts from the store, unless its share has more than three holders.
-- A node whose share changes could cut most of the new excerpts from its old ones.
+- A node whose share grows to all the shards fetches the whole file.

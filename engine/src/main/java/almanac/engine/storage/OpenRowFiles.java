@@ -1,6 +1,7 @@
 package almanac.engine.storage;
 
 import almanac.engine.catalog.Ids;
+import almanac.engine.port.FileMemory;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
@@ -14,6 +15,7 @@ import almanac.format.rows.RowFile;
 import almanac.format.rows.Source;
 import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,6 +61,28 @@ final class OpenRowFiles {
 
         private String name() {
             return "excerpt/" + ObjectNames.of((Address.Stored) file.address()) + "/" + Ids.text(stripes.id());
+        }
+    }
+
+    /** A mapping that is read in long stretches. On the disk, each of their pages would be a wait of its own. */
+    private record Paged(MemorySegment mapping, FileMemory memory) implements Source {
+        @Override
+        public long size() {
+            return mapping.byteSize();
+        }
+
+        @Override
+        public int expect(long offset, int length) {
+            return 0;
+        }
+
+        @Override
+        public void copy(long offset, byte[] target, int at, int length) {
+            if (memory.isScarce()) {
+                memory.request(mapping, offset, length);
+                memory.await(mapping, offset, length);
+            }
+            MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, at, length);
         }
     }
 
@@ -130,13 +154,15 @@ final class OpenRowFiles {
         if (like != null) {
             MemorySegment mapping = mapped.acquire(like, CompletableFuture::new).resultNow();
             try {
-                return fetch(kept, scheduler.computed(() -> like.over(new Source.InMemory(mapping))));
+                return fetch(kept, scheduler.computed(() -> like.over(new Paged(mapping, disk.memory()))));
             } catch (RuntimeException e) {
                 if (MappedFiles.isFull(e)) {
                     throw e;
                 }
                 LOG.info(
-                        "Fetching all of {}, since this node's own rows may be damaged: {}", kept.name(), e.toString());
+                        "Fetching all of {}, since it couldn't be cut from this node's rows: {}",
+                        kept.name(),
+                        e.toString());
             } finally {
                 mapped.release(like);
             }
