@@ -114,9 +114,12 @@ public final class FileBuilder {
         for (Slice runPartition : Slice.ALL.split(runBits)) {
             RunBuffer buffer = new RunBuffer();
             if (listed.isEmpty()) {
-                // The first answer may wait for the whole index, so that wait takes no room.
+                // A shard's first answer may wait for its whole index, so that wait takes no room.
                 listed.addAll(node.fileRows()
                         .duplicates(source, runPartition.split(bits).getFirst().index()));
+                if (listed.size() == 1 << bits && listed.stream().allMatch(records -> records.length == 0)) {
+                    return new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
+                }
             }
             node.workspace().run(table.tenant(), 2 * (set.recordBytes() >> runBits), () -> {
                 for (Slice partition : runPartition.split(bits)) {
