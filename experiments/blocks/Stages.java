@@ -54,10 +54,16 @@ void run(Path path, Arena arena) throws Exception {
         public void add(long first, long end) {}
 
         public void replace(long row) {}
+
+        public void keep(int offset) { throw new AssertionError("a row came back changed"); }
     };
     for (int run = 0; run < Integer.getInteger("matches", 2); run++) {
-        var fresh = read(text, "match", (packer, chunk) -> new RowMatcher(view).match(chunk, none, packer));
-        if (RowFile.Frames.joined(fresh).rows() > 0) throw new AssertionError("a row came back changed");
+        HiddenRows hidden = new HiddenRows(view.rows(), 1 << 30);
+        long began = System.nanoTime();
+        for (FileRef file : files)
+            for (PackedFrame frame : RowFile.unseal(file, file.inlineBytes(), hash).frames())
+                RowMatcher.match(view, hidden, FramePart.of(frame, StripeSet.ALL), none);
+        times.computeIfAbsent("match", _ -> new ArrayList<>()).add((double) (System.nanoTime() - began) / set.rows());
     }
     double rows = set.rows(), stored = files.stream().mapToLong(FileRef::length).sum();
     System.out.printf("%-12s B: text %5.1f stored %5.1f copy %5.1f | ns:", path.getFileName(), text.length / rows,

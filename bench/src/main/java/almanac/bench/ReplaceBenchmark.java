@@ -51,6 +51,20 @@ final class ReplaceBenchmark extends UnderLoad {
             description = "Standing edits, of as many rows, to give the table in the set-up. Default: none.")
     int aged;
 
+    @Option(
+            names = "--merges",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "Merge so many new rows into the table every second while it is replaced. Default: none.")
+    int mergedRows;
+
+    @Option(
+            names = "--table-settings",
+            paramLabel = "JSON",
+            description = "Settings to give the table after the set-up, such as rules.")
+    @Nullable
+    String tableSettings;
+
     private final List<Run.Replace> results = new ArrayList<>();
     private @Nullable NightLog log;
 
@@ -63,6 +77,9 @@ final class ReplaceBenchmark extends UnderLoad {
         require(aged <= data.rows, "--aged edits each row once at most, so it can't be more than --rows");
         require(nights == null || changes.changed != null, "--nights needs --changed, such as --changed 0.01");
         require(nights == null || replaces == 1, "--nights and --replaces both count the replaces; give one");
+        require(
+                mergedRows == 0 || count() == 1,
+                "--merges goes with one replace, since the next would drop their rows");
         return super.plan().with(changes.nights(count(), data.rows, spec.commandLine()));
     }
 
@@ -84,6 +101,9 @@ final class ReplaceBenchmark extends UnderLoad {
             run.age(aged);
             report.line("set-up", "%,d standing edits in %.1f s", aged, secondsSince(startNanos));
         }
+        if (tableSettings != null) {
+            run.configureHotTable(tableSettings);
+        }
         run.writeHotFile(1);
         // A node's first answer is slow, and shouldn't fall among the timed requests.
         run.metrics.of(Role.STORE);
@@ -95,7 +115,11 @@ final class ReplaceBenchmark extends UnderLoad {
     @Override
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {
         for (int number = 1; number <= count(); number++) {
+            MergeFeed merges = mergedRows == 0 ? null : run.startMerges(mergedRows);
             results.add(replaceOnce(run, timings, report, number));
+            if (merges != null) {
+                report.line("merges", "%d of %,d rows each", merges.stop(), mergedRows);
+            }
             if (log != null) {
                 log.afterNight(number, results.getLast());
             } else if (number < count()) {

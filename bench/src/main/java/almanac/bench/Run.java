@@ -162,6 +162,16 @@ final class Run {
         awaitLive(Dataset.HOT, model.table(Dataset.HOT).latest());
     }
 
+    void configureHotTable(String settings) {
+        committers.call(Request.json(HttpMethod.PATCH, dataset.path(Dataset.HOT), null, settings));
+    }
+
+    MergeFeed startMerges(int rows) {
+        MergeFeed feed = new MergeFeed(model, builders, rows);
+        feed.start();
+        return feed;
+    }
+
     void writeHotFile(int file) throws IOException, InterruptedException {
         writeHotFile(file, Runtime.getRuntime().availableProcessors());
     }

@@ -2,7 +2,7 @@ package almanac.engine;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
-import almanac.engine.build.ShardComparison;
+import almanac.engine.build.ComparingHost;
 import almanac.engine.catalog.Draining;
 import almanac.engine.clean.Cleaner;
 import almanac.engine.clean.TenantRemoval;
@@ -198,7 +198,7 @@ public final class Engine {
                 disk.deleteLeftovers();
             }
             if (copies != null) {
-                ShardComparison.host(node, copies);
+                new ComparingHost(node, copies, budget).start();
             }
             if (rebaseHost != null) {
                 rebaseHost.start();

@@ -100,7 +100,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                                 upload.table().tenant(),
                                 2L * first.length(),
                                 () -> arrivals.likeness.looksAlike(table, firstFrameOf(first)))
-                && arrivals.previous.tryToOpen(table) != null;
+                && arrivals.previous.tryToOpen(table);
     }
 
     private PackedFrame firstFrameOf(FileRef file) {

@@ -11,9 +11,10 @@ import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
 import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
+import almanac.format.rows.RowFile;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import almanac.format.view.TableView;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,17 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, while an upload arrives, whether to compare it with the table's previous file. A sample of its rows is looked
- * up at a copy now and then. If most are unchanged, this builder opens the {@link PreviousFile}, or begins a {@link ShardComparison}, and from then on only the
- * rows that differ are saved. Once too many have, the rest is saved whole. Tasks only, but for {@link #viewFor}.
+ * up at a copy now and then. If most are unchanged, a {@link FrameComparison} begins, and from then on only the
+ * rows that differ are saved. Once too many have, the rest is saved whole. Tasks only, but for {@link #packingFor}.
  */
 public final class Likeness {
     private static final int SAMPLE_ROWS = 48;
-    /** While the previous file is fetched, a chunk goes through this often, so that the sender doesn't give up. */
+    /** While the first sample takes long, a chunk goes through this often, so that the sender doesn't give up. */
     private static final long CHUNK_PAUSE_MILLIS = 2000;
 
     /** It only moves down this list. */
@@ -39,11 +39,7 @@ public final class Likeness {
 
     private record Sampling() implements Stage {}
 
-    private record Opening() implements Stage {}
-
-    private record Comparing(TableView view) implements Stage {}
-
-    private record AtHolders(ShardComparison holders) implements Stage {}
+    private record Comparing(FrameComparison holders, Schema schema) implements Stage {}
 
     private record Over() implements Stage {}
 
@@ -69,9 +65,11 @@ public final class Likeness {
         this.stage = mayMark ? new Sampling() : new Over();
     }
 
-    /** The previous file, while rows in these columns are being compared with it. Any thread. */
-    public @Nullable TableView viewFor(Schema schema) {
-        return stage instanceof Comparing(TableView view) && view.schema().equals(schema) ? view : null;
+    /** How to pack the next chunk, given the upload's own way. Any thread. */
+    public Packing packingFor(Schema schema, Packing own) {
+        return stage instanceof Comparing comparing && comparing.schema().equals(schema)
+                ? Objects.requireNonNullElse(comparing.holders().likePrevious(), own)
+                : own;
     }
 
     /** The id of the row set whose numbers the compared chunks have. Any thread that has such a chunk. */
@@ -80,26 +78,18 @@ public final class Likeness {
     }
 
     public boolean isComparing() {
-        return stage instanceof Opening || stage instanceof Comparing || stage instanceof AtHolders;
+        return stage instanceof Comparing;
     }
 
-    /** Takes each chunk in turn, and returns it compared if that has come to be worth while. */
-    public Matched consider(Matched chunk, Schema schema, Packing packing) {
-        if (stage instanceof Over) {
-            return chunk;
+    /** Takes each chunk in turn, and has it compared if that has come to be worth while. */
+    public CompletableFuture<Matched> consider(RowFile.Frames chunk, Schema schema, Packing packing) {
+        if (!(stage instanceof Over) && chunk.rows() > 0) {
+            decide(chunk, schema);
         }
-        Table table = node.table(upload.table());
-        FileLayer file = table.base().file();
-        if (!file.hasRowFiles()
-                || !hasSameColumns(table, schema)
-                || new NextShards(node, upload).areAskedToChange()
-                || freshBytes >= workshop.roomOver(file)) {
-            stop();
-            return chunk;
+        if (stage instanceof Comparing comparing && chunk.rows() > 0) {
+            return node.scheduler().spawn(() -> counted(compare(chunk, comparing.holders(), packing)));
         }
-        Matched result = chunk.repeated() != null || chunk.fresh().rows() == 0 ? chunk : compare(chunk, table, packing);
-        freshBytes += result.fresh().recordBytes();
-        return result;
+        return CompletableFuture.completedFuture(counted(Matched.notCompared(chunk)));
     }
 
     boolean hasSameColumns(Table table, Schema schema) {
@@ -132,47 +122,55 @@ public final class Likeness {
         stage = new Over();
     }
 
-    private Matched compare(Matched chunk, Table table, Packing packing) {
-
+    private void decide(RowFile.Frames chunk, Schema schema) {
+        Table table = node.table(upload.table());
+        FileLayer file = table.base().file();
+        if (!file.hasRowFiles()
+                || !hasSameColumns(table, schema)
+                || new NextShards(node, upload).areAskedToChange()
+                || freshBytes >= workshop.roomOver(file)) {
+            stop();
+            return;
+        }
         if (stage instanceof Sampling && (deciding == null || deciding.isDone()) && freshBytes >= nextSampleBytes) {
             samples++;
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
             deciding = node.scheduler()
-                    .spawn(() -> looksAlike(table, chunk.fresh().frames().getFirst()) && begin(table));
+                    .spawn(() -> looksAlike(table, chunk.frames().getFirst()) && begin(table));
         }
         // All parts wait for the first sample. A file that didn't start alike seldom becomes so, and waits for no
         // other.
-        if (deciding != null && (samples == 1 || stage instanceof Opening)) {
+        if (deciding != null && samples == 1) {
             node.scheduler().awaitDone(deciding, CHUNK_PAUSE_MILLIS);
         }
-        Function<PackedFrame, CompletableFuture<@Nullable Matched>> comparing = switch (stage) {
-            case Comparing(TableView view) ->
-                frame -> node.scheduler().compute(() -> Matched.again(frame, view, packing));
-            case AtHolders(ShardComparison holders) ->
-                frame -> node.scheduler().spawn(() -> holders.compare(frame, packing));
-            default -> null;
-        };
-        if (comparing == null) {
-            return chunk;
+    }
+
+    private Matched compare(RowFile.Frames chunk, FrameComparison holders, Packing packing) {
+        List<Matched> pieces = new ArrayList<>();
+        for (PackedFrame frame : chunk.frames()) {
+            Matched piece = holders.compare(frame, packing);
+            if (piece == null) {
+                return Matched.notCompared(chunk);
+            }
+            pieces.add(piece);
         }
-        List<CompletableFuture<@Nullable Matched>> asked =
-                chunk.fresh().frames().stream().map(comparing).toList();
-        List<Matched> pieces =
-                asked.stream().map(node::await).filter(Objects::nonNull).toList();
-        return pieces.size() < asked.size() ? chunk : Matched.joined(pieces);
+        return pieces.size() == 1 ? pieces.getFirst() : Matched.joined(pieces);
+    }
+
+    private Matched counted(Matched chunk) {
+        freshBytes += chunk.fresh().recordBytes();
+        return chunk;
     }
 
     private boolean begin(Table table) {
-        if (stage instanceof Sampling) {
-            stage = new Opening();
-            PreviousFile.Open open = previous.tryToOpen(table);
-            comparedSet = open == null ? 0 : open.file().rowSet().id();
-            if (open == null || !(stage instanceof Opening)) {
-                stage = new Over();
-            } else if (open.file().shards() > 1) {
-                stage = new AtHolders(new ShardComparison(node, upload.table(), open));
-            } else {
-                stage = new Comparing(open.local().view());
+        if (!previous.isSound()) {
+            stop();
+        } else if (stage instanceof Sampling) {
+            comparedSet = table.base().file().rowSet().id();
+            stage = new Comparing(new FrameComparison(node, upload.table(), table), table.schema());
+            // Builders that only take parts won't build the difference.
+            if (upload.progress().builder().equals(node.id())) {
+                previous.openAhead(table);
             }
         }
         return isComparing();

@@ -4,12 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.RowParser;
 import almanac.format.codec.Chunk;
-import almanac.format.codec.ChunkBuffer;
-import almanac.format.rows.PackedFrame;
-import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowPacker;
-import almanac.format.view.TableView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -21,16 +17,8 @@ import org.roaringbitmap.RoaringBitmap;
  * @param replaced the previous rows whose keys are among the new ones
  */
 public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, RoaringBitmap replaced) {
-    /** Compares a frame that was packed before the previous file was at hand. */
-    static Matched again(PackedFrame frame, TableView previous, Packing packing) {
-        Handler handler = new Handler(packing, previous);
-        ChunkBuffer rows = new ChunkBuffer();
-        frame.read(records -> {
-            rows.clear();
-            rows.addAll(records);
-            handler.accept(rows.chunk());
-        });
-        return handler.finish();
+    static Matched notCompared(RowFile.Frames rows) {
+        return new Matched(rows, null, new RoaringBitmap());
     }
 
     /** Of pieces that were all compared. */
@@ -43,32 +31,16 @@ public record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated, Ro
                 RoaringBitmap.or(pieces.stream().map(Matched::replaced).iterator()));
     }
 
-    /** Packs a chunk's rows, after comparing them if it is given a view of the previous file. */
-    public static final class Handler implements RowParser.Handler<Matched> {
-        private final RowPacker packer;
-        private final @Nullable MatchedNumbers numbers;
-
-        public Handler(Packing packing, @Nullable TableView previous) {
-            packer = packing.packer();
-            numbers = previous == null ? null : new MatchedNumbers(previous, packer::add);
-        }
-
+    /** Packs a chunk's rows on the thread that parses them. */
+    public record Handler(RowPacker packer) implements RowParser.Handler<RowFile.Frames> {
         @Override
         public void accept(Chunk rows) {
-            if (numbers == null) {
-                packer.add(rows);
-            } else {
-                numbers.match(rows);
-            }
+            packer.add(rows);
         }
 
         @Override
-        public Matched finish() {
-            if (numbers == null) {
-                return new Matched(packer.take(), null, new RoaringBitmap());
-            }
-            numbers.finish();
-            return new Matched(packer.take(), numbers.repeated, numbers.replaced);
+        public RowFile.Frames finish() {
+            return packer.take();
         }
     }
 }

@@ -1,54 +1,58 @@
 package almanac.engine.build;
 
-import almanac.format.codec.Chunk;
 import almanac.format.view.RowMatcher;
-import almanac.format.view.TableView;
-import java.util.function.ObjIntConsumer;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Gathers the numbers of the previous file's rows that some chunks repeat, and of those that they replace. One thread at a time. */
+/** Gathers what a {@link RowMatcher} finds. One thread at a time. */
 final class MatchedNumbers implements RowMatcher.Matches {
-    /** Both are complete after {@link #finish}. */
-    final RoaringBitmap repeated = new RoaringBitmap();
+    /** Each is its first row above its length. They are quicker to add in order. */
+    private final LongStream.Builder stretches = LongStream.builder();
 
-    final RoaringBitmap replaced = new RoaringBitmap();
+    private final IntStream.Builder replaced = IntStream.builder();
+    private final IntStream.Builder kept = IntStream.builder();
 
-    private final RowMatcher matcher;
-    private final ObjIntConsumer<Chunk> others;
-
-    /** Rows that follow no other, which are quicker to add all together. */
-    private final IntStream.Builder loose = IntStream.builder();
-
-    private final IntStream.Builder looseReplaced = IntStream.builder();
-
-    /** {@code others} takes each row that is no repeat. */
-    MatchedNumbers(TableView previous, ObjIntConsumer<Chunk> others) {
-        this.matcher = new RowMatcher(previous);
-        this.others = others;
-    }
-
-    void match(Chunk rows) {
-        matcher.match(rows, this, others);
-    }
-
-    void finish() {
-        matcher.finish(this);
-        repeated.or(RoaringBitmap.bitmapOfUnordered(loose.build().toArray()));
-        replaced.or(RoaringBitmap.bitmapOfUnordered(looseReplaced.build().toArray()));
+    @Override
+    public void add(long first, long end) {
+        stretches.add(first << (Integer.SIZE - 1) | (end - first));
     }
 
     @Override
     public void replace(long row) {
-        looseReplaced.add((int) row);
+        replaced.add((int) row);
     }
 
     @Override
-    public void add(long first, long end) {
-        if (end - first == 1) {
-            loose.add((int) first);
-        } else {
-            repeated.add(first, end);
+    public void keep(int offset) {
+        kept.add(offset);
+    }
+
+    RoaringBitmap repeated() {
+        long[] all = stretches.build().toArray();
+        Arrays.sort(all);
+        RoaringBitmap rows = new RoaringBitmap();
+        for (int next = 0; next < all.length; ) {
+            long first = all[next] >>> (Integer.SIZE - 1);
+            long end = first;
+            while (next < all.length && all[next] >>> (Integer.SIZE - 1) == end) {
+                end += all[next++] & Integer.MAX_VALUE;
+            }
+            if (end == first + 1) {
+                rows.add((int) first);
+            } else {
+                rows.add(first, end);
+            }
         }
+        return rows;
+    }
+
+    RoaringBitmap replaced() {
+        return RoaringBitmap.bitmapOfUnordered(replaced.build().toArray());
+    }
+
+    int[] kept() {
+        return kept.build().toArray();
     }
 }

@@ -31,8 +31,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table's file on a builder, with its rows' numbers. A whole file is all opened here. Of one in shards only the differences
- * are: keys and numbers are looked up at its holders, and its row files are read from the store one by one. Tasks only.
+ * A table's file on a builder, with its rows' numbers. Either all of it is opened here, or only its keyed files.
+ * Then keys and numbers are looked up at its holders, and its row files are read from the store one by one. Tasks only.
  */
 public final class NumberedFile implements AutoCloseable {
     private static final int KEYS_AT_ONCE = 8192;
@@ -50,11 +50,21 @@ public final class NumberedFile implements AutoCloseable {
     private final FileRows.Source source;
     private final LocalTables.Local local;
 
+    /** For work on all of its rows. It is all opened here, unless it is in shards. */
     public NumberedFile(Node node, LocalTables tables, TableName name, Table table, FileLayer file) {
+        this(node, tables, name, table, file, file.shards() > 1 ? RowStack.keyed(file.layers()) : file.stack());
+    }
+
+    private NumberedFile(Node node, LocalTables tables, TableName name, Table table, FileLayer file, RowStack opened) {
         this.node = node;
         this.source = new FileRows.Source(name, table.snapshot().seed(), file);
-        this.local = tables.open(
-                table.schema(), table.hash(), file.shards() > 1 ? RowStack.keyed(file.layers()) : file.stack());
+        this.local = tables.open(table.schema(), table.hash(), opened);
+    }
+
+    /** The table's last file, for work on a few of its rows. */
+    static NumberedFile atHolders(Node node, LocalTables tables, TableName name, Table table) {
+        FileLayer file = table.base().file();
+        return new NumberedFile(node, tables, name, table, file, RowStack.keyed(file.layers()));
     }
 
     public FileLayer file() {
@@ -139,7 +149,7 @@ public final class NumberedFile implements AutoCloseable {
 
     /** Returns once its rows can be looked up without a long wait. */
     public void awaitHosts() {
-        if (file().shards() > 1) {
+        if (local.view().rows() == null) {
             node.fileRows().openIfUnheld(source);
         }
     }

@@ -41,7 +41,7 @@ public final class Outbox {
         return isCrowded();
     }
 
-    private boolean isCrowded() {
+    boolean isCrowded() {
         return gatheredBytes + waitingBytes > limitBytes / 2;
     }
 

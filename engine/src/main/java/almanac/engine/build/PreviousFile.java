@@ -1,16 +1,17 @@
 package almanac.engine.build;
 
-import almanac.engine.core.AlmanacException;
 import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
 import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Holds a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
+/** Holds the keyed files of a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
     /** @param rows as they were laid out when it was opened. Its differences may have been merged since */
     record Open(NumberedFile rows, long baseVersion) {
@@ -24,15 +25,18 @@ public final class PreviousFile implements AutoCloseable {
     }
 
     private final Damage damage;
-    private final PreviousFiles files;
+    private final Node node;
+    private final LocalTables tables;
     private final TableName name;
     private final Damage.Check check;
     private @Nullable Open open;
     private boolean isClosed;
+    private CompletableFuture<Boolean> ahead = CompletableFuture.completedFuture(false);
 
-    public PreviousFile(Damage damage, PreviousFiles files, Upload upload) {
-        this.damage = damage;
-        this.files = files;
+    public PreviousFile(Node node, LocalTables tables, Upload upload) {
+        this.node = node;
+        this.damage = node.damage();
+        this.tables = tables;
         this.name = upload.table();
         this.check = checkFor(upload);
     }
@@ -42,16 +46,28 @@ public final class PreviousFile implements AutoCloseable {
         return Boolean.TRUE.equals(upload.options().overwriteEdits()) ? Damage.Check.WHOLE : Damage.Check.LAST_BYTE;
     }
 
-    /** Null if this builder can't open it, or if the store has lost any of the table. */
-    @Nullable
-    Open tryToOpen(Table table) {
-        Tasks.attempt("open the previous file", () -> {
-            if (open == null && damage.survey(name, check) != null) {
+    /** Whether the store is known to have all of the table. */
+    boolean isSound() {
+        return Tasks.attempt("check the previous file", () -> {
+            if (damage.survey(name, check) != null) {
                 throw Damage.error();
             }
-            open(table);
         });
-        return open;
+    }
+
+    /** False if this builder can't open it, or if the store has lost any of the table. */
+    boolean tryToOpen(Table table) {
+        return isSound() && Tasks.attempt("open the previous file", () -> open(table));
+    }
+
+    /** Begins to open it, so that the first use needn't wait. */
+    void openAhead(Table table) {
+        ahead = node.scheduler().spawn(() -> Tasks.attempt("open the previous file", () -> openNow(table)));
+    }
+
+    /** With all of its row files. The caller closes it. */
+    LocalTables.Local openWhole(Table table) {
+        return tables.open(table.schema(), table.hash(), table.base().file().stack());
     }
 
     /** As {@link #open}, and with the merges that have come since that. The row files are the same, and stay open. */
@@ -67,8 +83,13 @@ public final class PreviousFile implements AutoCloseable {
     }
 
     Open open(Table table) {
+        node.await(ahead);
+        return openNow(table);
+    }
+
+    private Open openNow(Table table) {
         if (open == null) {
-            NumberedFile opened = damage.explaining(name, () -> files.open(name, table));
+            NumberedFile opened = damage.explaining(name, () -> NumberedFile.atHolders(node, tables, name, table));
             if (open != null || isClosed) {
                 opened.close();
             } else {
@@ -81,21 +102,9 @@ public final class PreviousFile implements AutoCloseable {
         return open;
     }
 
-    /** Has the next use fetch the file again, and returns what to tell the upload that met the damage. */
-    public AlmanacException damaged() {
-        AlmanacException failure =
-                open == null ? Upload.overtaken() : open.local().damaged();
-        release();
-        return failure;
-    }
-
     @Override
     public void close() {
         isClosed = true;
-        release();
-    }
-
-    private void release() {
         if (open != null) {
             open.local().close();
             open = null;

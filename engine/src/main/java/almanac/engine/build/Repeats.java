@@ -50,6 +50,7 @@ public final class Repeats {
                 parts.stream().map(Received::repeated).filter(Objects::nonNull).toList();
         Repeats all = new Repeats();
         all.isAllCompared = files.size() == parts.size();
+        Repeats asSent = new Repeats();
         Tasks.forEach(node.scheduler(), files.size(), READS_AT_ONCE, index -> {
             byte[] file = node.await(node.files().readOnce(files.get(index), ObjectStore.Lane.BULK));
             Decoder in = new Decoder(file).expectFormat(file[0] == 1 ? 1 : FORMAT_VERSION, "a list of repeated rows");
@@ -57,12 +58,17 @@ public final class Repeats {
                 throw ErrorCode.UPLOAD_CLOSED.because(
                         "The table's files were rewritten while the upload was open. Start a new one.");
             }
-            for (RoaringBitmap numbers : List.of(all.rows, all.replaced)) {
-                RoaringBitmap listed = decode(in.bytes());
-                numbers.or(file[0] == 1 ? asStored(listed, previous.open(table).local()) : listed);
-            }
+            Repeats into = file[0] == 1 ? asSent : all;
+            into.rows.or(decode(in.bytes()));
+            into.replaced.or(decode(in.bytes()));
             all.isAllCompared &= in.flag();
         });
+        if (!asSent.isEmpty()) {
+            try (LocalTables.Local whole = previous.openWhole(table)) {
+                all.rows.or(asStored(asSent.rows, whole));
+                all.replaced.or(asStored(asSent.replaced, whole));
+            }
+        }
         return all;
     }
 

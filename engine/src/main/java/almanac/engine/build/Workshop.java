@@ -31,7 +31,6 @@ public record Workshop(
         Permits largeSorts,
         long differenceBytes,
         LocalTables local,
-        PreviousFiles previousFiles,
         PartRecords partRecords) {
     public static Workshop of(Node node, UploadWrites writes, Quotas quotas, Budget budget, LocalTables local) {
         long memoryBytes = node.settings().cacheBytes();
@@ -49,7 +48,6 @@ public record Workshop(
                 new Permits(node.scheduler(), 1),
                 Math.max(memoryBytes, node.sizes().keyedBytes()),
                 local,
-                new PreviousFiles(node, local),
                 new PartRecords(node));
     }
 

@@ -86,14 +86,6 @@ public final class LocalTables {
             return ErrorCode.UNAVAILABLE.because("A node's own copy of the table's files is damaged. Try again.");
         }
 
-        /** Keeps its row files on this node's disk for the next use. */
-        public void keep(long millis) {
-            IndexedRows rows = view().rows();
-            if (rows != null) {
-                sets.keep(rows, millis);
-            }
-        }
-
         /** The files stay open for the work that is under way. */
         @Override
         public void close() {
@@ -116,11 +108,6 @@ public final class LocalTables {
         }
     }
 
-    /** Ends a {@link Local#keep}. */
-    public void forget(RowSet set) {
-        sets.forget(set);
-    }
-
     /** Those of the files and row sets that are open here anyway, the latter with at least these stripes. */
     public Nearby borrow(List<FileRef> keyed, List<RowSet> rowSets, StripeSet stripes) {
         Map<FileRef, KeyedFile> open = new LinkedHashMap<>();
@@ -138,10 +125,6 @@ public final class LocalTables {
             open.keySet().forEach(files::release);
             rows.forEach(sets::release);
         });
-    }
-
-    public boolean isAtHand(RowSet set) {
-        return sets.isOpen(set, StripeSet.ALL);
     }
 
     public Local open(Schema schema, KeyHash hash, RowStack stack) {

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * Bounds how many keys a whole file has that the table's last one lacks, by looking up rows that are drawn at random. The draws
@@ -76,8 +76,10 @@ record AddedKeys(Node node, TableName name, Table table, FileLayer file) {
     /** A row may be drawn several times. */
     private List<Key> draw(int rows) {
         RowSet set = file.rowSet();
-        long[] numbers = new SplittableRandom(node.scheduler().random())
-                .longs(rows, 0, set.rows())
+        long stored = set.rows();
+        long[] numbers = LongStream.generate(node.scheduler()::random)
+                .limit(rows)
+                .map(bits -> Math.floorMod(bits, stored))
                 .toArray();
         FileRows.Source source = new FileRows.Source(name, table.snapshot().seed(), file);
         List<Key> drawn = new ArrayList<>();

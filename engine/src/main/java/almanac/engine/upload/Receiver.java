@@ -1,12 +1,12 @@
 package almanac.engine.upload;
 
 import almanac.engine.build.Arrivals;
+import almanac.engine.build.ChunkQueue;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.Likeness;
 import almanac.engine.build.Matched;
 import almanac.engine.build.Outbox;
 import almanac.engine.build.PartRecords;
-import almanac.engine.build.PreviousFile;
 import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
@@ -25,10 +25,10 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.tenant.Quotas;
 import almanac.format.bytes.Address;
-import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.Packing;
+import almanac.format.rows.RowFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +57,6 @@ final class Receiver {
     private final Staging staging;
     private final Likeness likeness;
     private final HeadStart headStart;
-    private final PreviousFile previous;
     private long checkedMillis;
 
     Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Arrivals arrivals) {
@@ -71,7 +70,6 @@ final class Receiver {
         this.staging = arrivals.staging;
         this.likeness = arrivals.likeness;
         this.headStart = arrivals.headStart;
-        this.previous = arrivals.previous;
         this.checkedMillis = node.nowMillis();
     }
 
@@ -84,31 +82,38 @@ final class Receiver {
         if (getsRecord) {
             partRecords.requireRoom(upload.table().tenant());
         }
-        long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
+        long[] roomBytes = {quotas.roomFor(upload.table()) - earlierBytes};
         Packing packing = arrivals.packing(schema, node.table(upload.table()).hash());
-        RowParser.Reading<Matched> reading =
-                intake.read(schema, rules(), () -> new Matched.Handler(packing, likeness.viewFor(schema)));
+        RowParser.Reading<RowFile.Frames> reading = intake.read(
+                schema,
+                rules(),
+                () -> new Matched.Handler(likeness.packingFor(schema, packing).packer()));
         Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
         try (RowFileWriter files = writer()) {
-            for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
-                RowParser.Chunk<Matched> chunk = next.get();
-                Matched matched = likeness.consider(chunk.value(), schema, packing);
-                headStart.carryOn(likeness.isComparing(), rows);
+            ChunkQueue compared = new ChunkQueue(node.scheduler(), outbox, matched -> {
                 repeats.add(matched);
-                lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
-                rows += chunk.rows();
-                roomBytes -= matched.fresh().recordBytes();
-                Limits.checkUpload(rows, /* bytes= */ 0);
-                if (roomBytes < 0) {
+                roomBytes[0] -= matched.fresh().recordBytes();
+                if (roomBytes[0] < 0) {
                     throw quotas.noRoom(upload.table());
                 }
                 // The rows of a difference go to the store as a run, and need not go there first as they are.
                 files.holdBack((likeness.isComparing() ? HELD_DIFFERENCE_FACTOR : 1L)
                         * node.sizes().keyedBytes());
                 files.add(matched.fresh());
+            });
+            for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
+                RowParser.Chunk<RowFile.Frames> chunk = next.get();
+                lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
+                rows += chunk.rows();
+                Limits.checkUpload(rows, /* bytes= */ 0);
+                compared.add(
+                        likeness.consider(chunk.value(), schema, packing),
+                        chunk.value().packedBytes());
+                headStart.carryOn(likeness.isComparing(), rows);
             }
+            compared.finish();
             List<FileRef> saved = files.finish();
             arrivals.hold(outbox, saved);
             FileRef repeated = repeats.isEmpty() ? null : node.compute(() -> repeats.toFile(likeness.comparedSet()));
@@ -121,9 +126,6 @@ final class Receiver {
                 partRecords.expect(upload.table().tenant(), received);
             }
             return received;
-        } catch (CorruptFileException e) {
-            likeness.stop();
-            throw previous.damaged();
         }
     }
 

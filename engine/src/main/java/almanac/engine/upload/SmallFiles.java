@@ -75,12 +75,13 @@ final class SmallFiles {
             return null;
         }
         Packing packing = new Packing(table.hash());
-        RowParser.Reading<Matched> reading = intake.read(schema, rules, () -> new Matched.Handler(packing, null));
+        RowParser.Reading<RowFile.Frames> reading =
+                intake.read(schema, rules, () -> new Matched.Handler(packing.packer()));
         List<RowFile.Frames> frames = new ArrayList<>();
         // A few bytes of Parquet or JSON Lines can hold any amount of rows.
         long leftBytes = Math.min(roomBytes, node.sizes().keyedBytes());
         for (var next = node.await(reading.next()); next.isPresent(); next = node.await(reading.next())) {
-            frames.add(next.get().value().fresh());
+            frames.add(next.get().value());
             leftBytes -= frames.getLast().recordBytes();
             if (leftBytes < 0) {
                 return null;

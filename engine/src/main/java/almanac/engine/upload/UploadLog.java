@@ -77,9 +77,7 @@ public final class UploadLog {
         this.barriers = new Barriers(node);
     }
 
-    void start() {
-        workshop.previousFiles().start();
-    }
+    void start() {}
 
     public Workshop workshop() {
         return workshop;
@@ -262,7 +260,7 @@ public final class UploadLog {
 
     private Arrivals newArrivals(Versioned<Upload> record) {
         Upload upload = record.get();
-        PreviousFile previous = new PreviousFile(node.damage(), workshop.previousFiles(), upload);
+        PreviousFile previous = new PreviousFile(node, workshop.local(), upload);
         Staging staging = new Staging(node, upload.table(), record.unchanged(), new NextShards(node, upload));
         return new Arrivals(
                 staging,

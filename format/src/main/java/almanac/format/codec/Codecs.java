@@ -30,6 +30,17 @@ public final class Codecs {
                 (codec, to) -> to.list(codec.columns(), (column, _) -> to.number(requireNonNull(columns.get(column)))));
     }
 
+    /** Two codecs with the same bytes pack every row alike. */
+    public static byte[] toBytes(Codec codec) {
+        Encoder out = new Encoder();
+        encode(List.of(codec), out);
+        return out.toBytes();
+    }
+
+    public static Codec fromBytes(byte[] bytes) {
+        return new Codecs().decode(new Decoder(bytes)).getFirst();
+    }
+
     public List<Codec> decode(Decoder in) {
         List<Column> columns = in.list(_ -> column(in.bytes()));
         return in.list(_ -> knownCodecs.computeIfAbsent(in.list(_ -> columns.get(in.count())), Codec::new));

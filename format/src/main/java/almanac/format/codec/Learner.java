@@ -41,6 +41,7 @@ public final class Learner {
     private long seenBytes;
     private long reviewedBytes;
     private int lessons;
+    private boolean isFixed;
 
     public Learner() {
         this(PLAIN_BYTES_PER_FIELD);
@@ -48,6 +49,14 @@ public final class Learner {
 
     public Learner(int plainBytesPerField) {
         this.plainBytesPerField = plainBytesPerField;
+    }
+
+    /** One that keeps a codec, however well it fits. */
+    public static Learner fixedOn(Codec codec) {
+        Learner learner = new Learner();
+        learner.codec = codec;
+        learner.isFixed = true;
+        return learner;
     }
 
     synchronized Codec codecFor(Chunk chunk) {
@@ -58,6 +67,7 @@ public final class Learner {
             throw new IllegalArgumentException("the rows of one file differ in their number of cells");
         }
         if (past.isEmpty()
+                && !isFixed
                 && seenBytes + bytesOf(chunk) >= Math.min(MOST_PLAIN_BYTES, plainBytesPerField * chunk.fields())) {
             IntStream.range(0, chunk.fields()).forEach(field -> past.add(new ColumnLessons(field)));
             codec = new Codec(past.stream().map(column -> learn(column, chunk)).toList());

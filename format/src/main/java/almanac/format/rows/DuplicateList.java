@@ -8,6 +8,8 @@ import almanac.format.keyed.RecordSorter;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The keys of one partition of an index that have several rows. An instance gathers them, in memory that follows the
@@ -83,21 +85,35 @@ public final class DuplicateList {
 
     /** The records of a slice's {@link Duplicate}s, in key order. The file is that of its partition. */
     static byte[] read(OpenRows rows, IndexLayout layout, IndexPartition file, Slice slice) {
-        Checks checks = new Checks();
         FrameReader reader = new FrameReader(0);
         RecordSorter sorter = new RecordSorter(rows.hash(), 0);
+        forEach(layout, file, slice, entry -> sorter.addAll(recordOf(entry, rows, reader)));
+        Encoder sorted = new Encoder();
+        sorter.visit(Slice.ALL, (only, _) -> only.first(), (_, record) -> record.copyTo(sorted));
+        return sorted.toBytes();
+    }
+
+    /** Gives the position of each last row of a slice's keys, and returns whether no key has a third row. */
+    static boolean lastRows(IndexLayout layout, IndexPartition file, Slice slice, LongConsumer positions) {
+        boolean[] arePairs = {true};
+        forEach(layout, file, slice, entry -> {
+            positions.accept(Words.get(entry, Long.BYTES) & (DIFFERS - 1));
+            arePairs[0] &= Words.getInt(entry, COUNT_AT) == 2;
+        });
+        return arePairs[0];
+    }
+
+    private static void forEach(IndexLayout layout, IndexPartition file, Slice slice, Consumer<byte[]> each) {
+        Checks checks = new Checks();
         byte[] entry = new byte[ENTRY_BYTES];
         long salt = layout.salt(layout.partition(slice.firstHash()));
         for (int number = 0; number < file.duplicates(); number++) {
             file.source().copy(file.offsetOfDuplicate(number), entry, 0, ENTRY_BYTES);
             checks.verify(entry, 0, CHECKED_BYTES, salt, file.lines() + number);
             if (slice.holds(Words.get(entry, Long.BYTES))) {
-                sorter.addAll(recordOf(entry, rows, reader));
+                each.accept(entry);
             }
         }
-        Encoder sorted = new Encoder();
-        sorter.visit(Slice.ALL, (only, _) -> only.first(), (_, record) -> record.copyTo(sorted));
-        return sorted.toBytes();
     }
 
     private static Records recordOf(byte[] entry, OpenRows rows, FrameReader reader) {

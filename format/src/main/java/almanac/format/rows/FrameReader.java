@@ -116,7 +116,8 @@ final class FrameReader {
         return low;
     }
 
-    private int after(OpenFrame in, int offset) {
+    /** Where the row after the one at an offset starts. */
+    int after(OpenFrame in, int offset) {
         Frame frame = in.frame();
         if (frame.isEven()) {
             return offset + frame.longestRow();

@@ -5,6 +5,7 @@ import almanac.format.keyed.Slice;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * A {@link RowSet} with its files and its index at hand, for all stripes or for some. A read of another throws {@link
@@ -90,6 +91,11 @@ public final class IndexedRows {
             throw new MissingShardException();
         }
         return DuplicateList.read(rows, layout, index[layout.partition(slice.firstHash())], slice);
+    }
+
+    /** See {@link DuplicateList#lastRows}. The slice lies within one stripe. */
+    boolean lastRowsOfDuplicates(Slice slice, LongConsumer positions) {
+        return DuplicateList.lastRows(layout, index[layout.partition(slice.firstHash())], slice, positions);
     }
 
     /** Whether any key of its stripes is in several rows. */

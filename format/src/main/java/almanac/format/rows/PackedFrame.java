@@ -15,7 +15,7 @@ public record PackedFrame(Frame frame, byte[] blocks) {
         new FrameScan(open()).asStored(0, Math.min(rows, frame.rows()), each);
     }
 
-    private OpenFrame open() {
+    OpenFrame open() {
         return new OpenFrame(frame, Source.of(blocks), 0);
     }
 }

@@ -5,6 +5,7 @@ import almanac.format.bytes.Misses;
 import almanac.format.bytes.Span;
 import almanac.format.keyed.Found;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongConsumer;
 
 /** Finds keys' first rows through an index, whether that is in memory or on a disk. One thread at a time. */
 public final class RowSearch {
@@ -96,7 +97,20 @@ public final class RowSearch {
 
     /** Sets a cursor on it. */
     public void place(StripeCursor cursor) {
-        cursor.set(rows.frame(frame), number(), nextOffset);
+        cursor.set(rows.frame(frame), rows.firstPosition(frame), number(), offset, nextOffset);
+    }
+
+    /** Gives the position of each of the first so many hashes' rows, and of a few other rows. It reads only the index. */
+    void candidates(long[] hashes, int count, LongConsumer positions) {
+        loadLines(hashes, 0, count);
+        for (int key = 0; key < count; key++) {
+            int skipped = 0;
+            for (long position = candidate(hashes[key], 0);
+                    position != NONE;
+                    position = candidate(hashes[key], ++skipped)) {
+                positions.accept(position);
+            }
+        }
     }
 
     /** Each with the next line, in which a full one goes on. */

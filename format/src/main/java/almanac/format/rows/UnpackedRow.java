@@ -4,7 +4,8 @@ import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
-import almanac.format.codec.Chunk;
+import almanac.format.cells.KeyHash;
+import almanac.format.codec.Codec;
 import almanac.format.keyed.Found;
 import java.util.Arrays;
 
@@ -36,27 +37,21 @@ public final class UnpackedRow {
                 && Words.areEqual(fields.bytes, Encoder.numberBytes(length), keys, from, length);
     }
 
-    /** Whether that row has the same key and cells. It has as many. */
-    public boolean isLike(Chunk chunk, int row) {
-        byte[] own = fields.bytes;
-        int[] bounds = chunk.bounds();
-        for (int at = 0, bound = 2 * row * chunk.fields(); at < fields.size; bound += 2) {
-            int length = Words.number(own, at);
-            at += Encoder.numberBytes(length);
-            if (length != bounds[bound + 1] - bounds[bound]
-                    || !Words.areEqual(own, at, chunk.text(), bounds[bound], length)) {
-                return false;
-            }
-            at += length;
-        }
-        return true;
+    /** Takes the packed row at an offset. */
+    public void unpack(Codec codec, byte[] rows, int offset) {
+        codec.unpack(rows, offset, codec.fields(), cleared());
     }
 
-    boolean isLike(UnpackedRow other) {
+    public long hash(KeyHash hash) {
+        int length = Words.number(fields.bytes, 0);
+        return hash.of(fields.bytes, Encoder.numberBytes(length), length);
+    }
+
+    public boolean isLike(UnpackedRow other) {
         return Arrays.equals(fields.bytes, 0, fields.size, other.fields.bytes, 0, other.fields.size);
     }
 
-    boolean hasKeyOf(UnpackedRow other) {
+    public boolean hasKeyOf(UnpackedRow other) {
         return Arrays.equals(fields.bytes, 0, cellsStart(), other.fields.bytes, 0, other.cellsStart());
     }
 

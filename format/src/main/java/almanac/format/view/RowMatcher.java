@@ -3,156 +3,223 @@ package almanac.format.view;
 import static java.util.Objects.requireNonNull;
 
 import almanac.format.cells.KeyHash;
-import almanac.format.codec.Chunk;
-import almanac.format.codec.Heads;
-import almanac.format.codec.Stripes;
+import almanac.format.codec.Codec;
+import almanac.format.codec.Codecs;
+import almanac.format.codec.PackedKeys;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Value;
+import almanac.format.rows.FramePart;
+import almanac.format.rows.HiddenRows;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSearch;
 import almanac.format.rows.StripeCursor;
+import almanac.format.rows.UnpackedRow;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a new file that the previous one has too, exactly. It first tries the row after its last match in the key's
- * stripe, so a file in the same order needs the index only where rows were added or removed. One thread at a time.
+ * Finds the rows of a new file's frame that the previous file has too, exactly. It first tries the rows after its last match in the
+ * stripe, so a file in the same order needs the index only where rows were added or removed. Where both have the same codec, it
+ * compares whole stretches as bytes, and unpacks only the rows that differ or that a difference may hide. One thread at a time.
  *
  * <p>A match is told by the row's number among the previous row files. A row that only their differences have has none,
  * and so never matches.
  */
 public final class RowMatcher {
-    private static final int ROWS_PER_PASS = 128;
+    private static final int ROWS_PER_PASS = PackedKeys.MAX_ROWS;
 
+    /** After so many rows on end that didn't follow the one before, a pass of them is searched for together. */
+    private static final int MOST_STRAYS = 4;
+
+    /** Hears of the rows in any order. */
     public interface Matches {
         /** The new file repeats the rows between these numbers. */
         void add(long first, long end);
 
         /** The new file has that row's key with other cells. */
         void replace(long row);
+
+        /** The row at that offset of the part is no repeat. */
+        void keep(int offset);
     }
 
     private final KeyHash hash;
     private final List<OpenLayer> differences;
-    private final RowSearch search;
     private final boolean repeatsKeys;
-    private final @Nullable StripeCursor[] cursors = new StripeCursor[Stripes.COUNT];
+    private final FramePart part;
+    private final Codec codec;
+    private final Matches matches;
+    private final RowSearch search;
+    private final StripeCursor cursor;
+    private final PackedKeys keys;
+    private final UnpackedRow sent = new UnpackedRow();
+    private final Map<Codec, Boolean> sameCodecs = new HashMap<>();
 
-    /** For each stripe, the matches that have not been told yet. They end after the last row that was found. */
-    private final long[] firsts = new long[Stripes.COUNT];
+    /** The rows whose keys have yet to be looked up in the differences. */
+    private final List<byte[]> doubtfulKeys = new ArrayList<>();
 
-    private final long[] ends = new long[Stripes.COUNT];
+    private final List<byte[]> doubtfulCells = new ArrayList<>();
+    private final int[] doubtfulOffsets = new int[ROWS_PER_PASS];
+    private final long[] doubtfulNumbers = new long[ROWS_PER_PASS];
+    private final boolean[] areLikeRowFile = new boolean[ROWS_PER_PASS];
 
-    /** Otherwise all of a pass's rows are searched for together, and the cursors rest. */
-    private boolean isInOrder = true;
+    /** The matches that have not been told yet. */
+    private long first;
 
-    /** The rows of this pass that didn't follow the last of their stripe. */
+    private long end;
     private int strays;
+    private @Nullable Codec previousCodec;
+    private boolean isSameCodec;
 
-    /** The view is of a file alone, with row files. */
-    public RowMatcher(TableView previous) {
+    private RowMatcher(TableView previous, HiddenRows hidden, FramePart part, Matches matches) {
         IndexedRows rows = requireNonNull(previous.rows());
         this.hash = previous.hash();
         this.differences = previous.layers();
-        this.search = rows.search(ROWS_PER_PASS);
         this.repeatsKeys = rows.repeatsKeys();
+        this.part = part;
+        this.codec = Codecs.fromBytes(part.codec());
+        this.matches = matches;
+        this.search = rows.search(ROWS_PER_PASS);
+        this.cursor = new StripeCursor(hidden);
+        this.keys = new PackedKeys(hash);
     }
 
-    /** Tells of the rows that match, at the latest by {@link #finish}, and hands over the others. */
-    public void match(Chunk chunk, Matches matches, ObjIntConsumer<Chunk> others) {
-        Heads heads = new Heads(chunk);
-        for (int from = 0; from < chunk.rows(); from += ROWS_PER_PASS) {
-            int first = from;
-            long[] hashes = new long[Math.min(ROWS_PER_PASS, chunk.rows() - first)];
-            for (int at = 0; at < hashes.length; at++) {
-                int start = chunk.start(first + at, 0);
-                hashes[at] = hash.of(chunk.text(), start, chunk.end(first + at, 0) - start);
-            }
-            Value[] changed = Overlay.newest(differences, hashes, at -> chunk.field(first + at, 0));
-            if (!isInOrder) {
-                search.expect(hashes, 0, hashes.length);
-            }
-            strays = 0;
-            for (int at = 0; at < hashes.length; at++) {
-                if (!match(chunk, heads, first + at, hashes[at], changed[at], matches)) {
-                    others.accept(chunk, first + at);
-                }
-            }
-            isInOrder = strays <= hashes.length / 4;
+    /**
+     * The view is of a file alone, with row files. Returns the codec of the last previous row that it met, if that is another
+     * than the part's.
+     */
+    public static @Nullable Codec match(TableView previous, HiddenRows hidden, FramePart part, Matches matches) {
+        List<Integer> stripes = part.filled();
+        hidden.mark(requireNonNull(previous.rows()), previous.layers(), stripes);
+        RowMatcher matcher = new RowMatcher(previous, hidden, part, matches);
+        stripes.forEach(matcher::matchStripe);
+        matcher.settleDoubts();
+        matcher.startOver(0);
+        return matcher.isSameCodec ? null : matcher.previousCodec;
+    }
+
+    private void matchStripe(int stripe) {
+        cursor.enter(stripe);
+        for (int at = part.start(stripe), to = part.ends()[stripe]; at < to; ) {
+            at = strays > MOST_STRAYS ? matchStrays(at, to) : matchNext(at, to);
         }
     }
 
-    public void finish(Matches matches) {
-        for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
-            startOver(stripe, 0, matches);
+    /** Takes one row or more, and returns where the others start. */
+    private int matchNext(int at, int to) {
+        if (isSameCodec) {
+            long next = cursor.number() + 1;
+            int skipped = cursor.skipEqual(part.rows(), at, to);
+            if (skipped > at) {
+                strays = 0;
+                repeat(next, cursor.number() + 1);
+                return skipped;
+            }
         }
-    }
-
-    private boolean match(
-            Chunk chunk, Heads heads, int row, long keyHash, @Nullable Value difference, Matches matches) {
-        int stripe = Stripes.of(keyHash);
-        StripeCursor cursor = cursors[stripe];
-        boolean isNext = isInOrder && difference == null && cursor != null && cursor.nextIfLike(heads, row);
+        sent.unpack(codec, part.rows(), at);
+        boolean isNext = cursor.peek(search.row()) && search.row().hasKeyOf(sent);
+        if (isNext) {
+            cursor.step();
+        }
+        strays = isNext ? 0 : strays + 1;
         // Of a key's several rows, the one that the index leads to stands for all.
-        long number = isNext
-                ? requireNonNull(cursor).number()
-                : isInOrder
-                        ? follow(chunk, row, keyHash, difference == null || !repeatsKeys)
-                        : lookUp(chunk, row, keyHash);
-        if (number < 0) {
-            strays++;
-            return false;
+        if (isNext && !(repeatsKeys && cursor.mayBeHidden())) {
+            judge(at);
+        } else {
+            byte[] key = sent.key();
+            judgeIf(search.find(sent.hash(hash), key, 0, key.length), at);
         }
-        if (number != ends[stripe]) {
-            strays += ends[stripe] == 0 ? 0 : 1;
-            startOver(stripe, number, matches);
-        }
-        boolean stands = difference == null || !difference.kind().deletes();
-        if (difference == null
-                ? isNext || search.row().isLike(chunk, row)
-                : stands && Arrays.equals(difference.bytes(), chunk.cells(row))) {
-            ends[stripe]++;
-            return true;
-        }
-        startOver(stripe, number + 1, matches);
-        if (stands) {
-            matches.replace(number);
-        }
-        return false;
+        return at + codec.rowBytes(part.rows(), at);
     }
 
-    private void startOver(int stripe, long number, Matches matches) {
-        if (ends[stripe] > firsts[stripe]) {
-            matches.add(firsts[stripe], ends[stripe]);
+    private int matchStrays(int at, int to) {
+        keys.read(codec, /* isEven= */ false, part.rows(), at, to);
+        search.expect(keys.hashes(), 0, keys.count());
+        for (int row = 0; row < keys.count(); row++, at += codec.rowBytes(part.rows(), at)) {
+            long next = cursor.number() + 1;
+            sent.unpack(codec, part.rows(), at);
+            byte[] key = sent.key();
+            judgeIf(search.findExpected(row, keys.hashes()[row], key, 0, key.length), at);
+            strays = cursor.number() == next ? 0 : strays + 1;
         }
-        firsts[stripe] = number;
-        ends[stripe] = number;
+        return at;
     }
 
-    /** Reads the previous row with that row's key, and returns its number, or -1. */
-    private long follow(Chunk chunk, int row, long keyHash, boolean mayBeNext) {
-        int start = chunk.start(row, 0);
-        int end = chunk.end(row, 0);
-        StripeCursor cursor = cursors[Stripes.of(keyHash)];
-        if (cursor == null) {
-            cursor = new StripeCursor();
-            cursors[Stripes.of(keyHash)] = cursor;
+    private void judgeIf(boolean isFound, int at) {
+        if (!isFound) {
+            matches.keep(at);
+            return;
         }
-        if (!mayBeNext || !cursor.next(search.row()) || !search.row().hasKey(chunk.text(), start, end)) {
-            if (!search.find(keyHash, chunk.text(), start, end)) {
-                return -1;
+        search.place(cursor);
+        Codec found = requireNonNull(cursor.codec());
+        if (!found.equals(previousCodec)) {
+            previousCodec = found;
+            isSameCodec = sameCodecs.computeIfAbsent(found, _ -> Arrays.equals(Codecs.toBytes(found), part.codec()));
+        }
+        judge(at);
+    }
+
+    /** The cursor is on the previous row of the sent one's key. */
+    private void judge(int at) {
+        boolean isAlike = sent.isLike(search.row());
+        if (!cursor.mayBeHidden()) {
+            tell(at, cursor.number(), isAlike);
+            return;
+        }
+        int doubt = doubtfulKeys.size();
+        doubtfulKeys.add(sent.key());
+        doubtfulCells.add(sent.cells());
+        doubtfulOffsets[doubt] = at;
+        doubtfulNumbers[doubt] = cursor.number();
+        areLikeRowFile[doubt] = isAlike;
+        if (doubt + 1 == ROWS_PER_PASS) {
+            settleDoubts();
+        }
+    }
+
+    private void settleDoubts() {
+        long[] hashes = doubtfulKeys.stream().mapToLong(hash::of).toArray();
+        Value[] newest = Overlay.newest(differences, hashes, doubtfulKeys::get);
+        for (int doubt = 0; doubt < newest.length; doubt++) {
+            Value value = newest[doubt];
+            if (value != null && value.kind().deletes()) {
+                matches.keep(doubtfulOffsets[doubt]);
+            } else {
+                tell(
+                        doubtfulOffsets[doubt],
+                        doubtfulNumbers[doubt],
+                        value == null ? areLikeRowFile[doubt] : Arrays.equals(value.bytes(), doubtfulCells.get(doubt)));
             }
-            search.place(cursor);
         }
-        return cursor.number();
+        doubtfulKeys.clear();
+        doubtfulCells.clear();
     }
 
-    /** The same, for a row of a pass that was expected. */
-    private long lookUp(Chunk chunk, int row, long keyHash) {
-        return search.findExpected(row % ROWS_PER_PASS, keyHash, chunk.text(), chunk.start(row, 0), chunk.end(row, 0))
-                ? search.number()
-                : -1;
+    private void tell(int at, long number, boolean isRepeat) {
+        if (isRepeat) {
+            repeat(number, number + 1);
+        } else {
+            matches.replace(number);
+            matches.keep(at);
+        }
+    }
+
+    private void repeat(long from, long to) {
+        if (from != end) {
+            startOver(from);
+        }
+        end = to;
+    }
+
+    private void startOver(long number) {
+        if (end > first) {
+            matches.add(first, end);
+        }
+        first = number;
+        end = number;
     }
 }

@@ -12,9 +12,7 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
-import almanac.format.codec.ChunkBuffer;
 import almanac.format.keyed.FileRef;
-import almanac.format.keyed.StoredRows;
 import almanac.format.view.PartialLookup;
 import almanac.format.view.RowMatcher;
 import almanac.format.view.TableView;
@@ -121,7 +119,7 @@ class ExcerptTest {
         int shards = 2 << random.nextInt(8);
         StripeSet some = StripeSet.ofShards(random.ints(4, 0, shards).boxed().toList(), shards);
         List<StripeSet> shares = List.of(some, StripeSet.ALL.without(some));
-        RowPacker packer = new Packing(whole.hash).packer();
+        RowPacker packer = (random.nextBoolean() ? whole.packing() : new Packing(whole.hash)).packer();
         packer.add(AnyRows.chunk(chunks.getFirst()));
         PackedFrame frame = packer.take().frames().getFirst();
         long[] numbers = LongStream.range(0, whole.set.firstRow(1))
@@ -130,10 +128,10 @@ class ExcerptTest {
         Set<Long> matched = new TreeSet<>();
         List<Long> named = new ArrayList<>();
 
-        for (FramePart part : FramePart.of(frame, shares)) {
-            Holder holder = new Holder(whole, shards, part.stripes(), 0);
-            matched.addAll(matches(holder.view(whole.hash), part::read));
-            long[] own = holder.rows.all().amongStripes(0, numbers, part.stripes());
+        for (StripeSet share : shares) {
+            Holder holder = new Holder(whole, shards, share, 0);
+            matched.addAll(matches(holder.view(whole.hash), FramePart.of(frame, share)));
+            long[] own = holder.rows.all().amongStripes(0, numbers, share);
             assertThat(holder.rows.all().keysOf(own))
                     .containsExactlyElementsOf(whole.rows.all().keysOf(own));
             LongStream.of(own).forEach(named::add);
@@ -142,11 +140,13 @@ class ExcerptTest {
         assertThat(named.stream().sorted())
                 .containsExactlyElementsOf(LongStream.of(numbers).boxed().toList());
         if (!whole.rows.repeatsKeys()) {
-            assertThat(matched).hasSize(frame.frame().rows()).isEqualTo(matches(whole.view(), frame::read));
+            assertThat(matched)
+                    .hasSize(frame.frame().rows())
+                    .isEqualTo(matches(whole.view(), FramePart.of(frame, StripeSet.ALL)));
         }
     }
 
-    private static Set<Long> matches(TableView previous, StoredRows.Batches rows) {
+    private static Set<Long> matches(TableView previous, FramePart rows) {
         Set<Long> numbers = new TreeSet<>();
         RowMatcher.Matches matches = new RowMatcher.Matches() {
             @Override
@@ -156,14 +156,11 @@ class ExcerptTest {
 
             @Override
             public void replace(long row) {}
+
+            @Override
+            public void keep(int offset) {}
         };
-        RowMatcher matcher = new RowMatcher(previous);
-        rows.forEach(records -> {
-            ChunkBuffer chunk = new ChunkBuffer();
-            chunk.addAll(records);
-            matcher.match(chunk.chunk(), matches, (_, _) -> {});
-        });
-        matcher.finish(matches);
+        RowMatcher.match(previous, new HiddenRows(previous.rows(), 1 << 20), rows, matches);
         return numbers;
     }
 

@@ -64,6 +64,11 @@ public final class Loaded {
         return bytes.toBytes();
     }
 
+    /** Packs as its first frame is. */
+    public Packing packing() {
+        return new Packing(hash, Learner.fixedOn(rows.all().frame(0).frame().codec()));
+    }
+
     public TableView view() {
         return new TableView(1, new Schema(List.of("id"), 0), hash, List.of(), rows);
     }

@@ -1,0 +1,159 @@
+package almanac.engine.build;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Weighed;
+import almanac.engine.copy.Copies;
+import almanac.engine.copy.FileReads;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.task.Permits;
+import almanac.format.codec.Codec;
+import almanac.format.codec.Codecs;
+import almanac.format.codec.Stripes;
+import almanac.format.rows.FramePart;
+import almanac.format.rows.HiddenRows;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.StripeSet;
+import almanac.format.view.RowMatcher;
+import almanac.format.view.TableView;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the packed rows that a builder sends with this node's copy of the previous file. See {@link FrameComparison}. Tasks only. */
+public final class ComparingHost {
+    /** Parts at once. Each keeps one thread busy, beside the lookups. */
+    private static final int AT_ONCE = 4;
+
+    private static final long KEPT_MILLIS = 30_000;
+
+    /** One file's {@link HiddenRows} take at most this part of the budget. */
+    private static final int BUDGET_PARTS = 32;
+
+    private static final String SHARE = "(comparisons)";
+
+    /**
+     * @param baseVersion the copy's file must be that base's, or have later merges
+     * @param rowSet the id that its row files must have
+     * @param setRows how many rows those have
+     */
+    @JsonTypeName("compare-rows")
+    public record Compare(TableName table, long baseVersion, long rowSet, long setRows, FramePart rows)
+            implements Call<Compared>, Weighed {
+        @Override
+        public Class<Compared> replyType() {
+            return Compared.class;
+        }
+
+        @Override
+        public long bytes() {
+            return rows.rows().length;
+        }
+    }
+
+    /**
+     * As {@link Matched}, with the numbers as Roaring bitmaps.
+     *
+     * @param baseVersion of the copy's file
+     * @param fresh the offsets of those rows in the part
+     * @param codec one in which the comparison would have been quicker, or else empty
+     */
+    public record Compared(long baseVersion, int[] fresh, byte[] repeated, byte[] replaced, byte[] codec)
+            implements Weighed {
+        @Override
+        public long bytes() {
+            return (long) Integer.BYTES * fresh.length + repeated.length + replaced.length + codec.length;
+        }
+    }
+
+    /** What the parts of one upload share. */
+    private static final class Shared {
+        final Charge charge;
+        long usedMillis;
+        private @Nullable HiddenRows hidden;
+
+        Shared(Charge charge) {
+            this.charge = charge;
+        }
+
+        synchronized HiddenRows hiddenOf(IndexedRows rows) {
+            if (hidden == null) {
+                hidden = new HiddenRows(rows, charge.bytes());
+            }
+            return hidden;
+        }
+    }
+
+    private final Node node;
+    private final FileReads files;
+    private final Budget budget;
+    private final Permits turns;
+    private final Map<Long, Shared> byRowSet = new HashMap<>();
+
+    public ComparingHost(Node node, Copies copies, Budget budget) {
+        this.node = node;
+        this.files = new FileReads(node.id(), node.scheduler(), copies);
+        this.budget = budget;
+        this.turns = new Permits(node.scheduler(), AT_ONCE);
+    }
+
+    public void start() {
+        node.calls()
+                .answer(
+                        Compare.class,
+                        compare -> turns.with(() -> {
+                            Shared shared = sharedBy(compare);
+                            return files.readFrom(
+                                    compare.table(),
+                                    compare.baseVersion(),
+                                    (file, version) -> compare(compare, shared, file, version));
+                        }));
+    }
+
+    private Shared sharedBy(Compare compare) {
+        long rowSet = compare.rowSet();
+        Shared shared = byRowSet.get(rowSet);
+        if (shared == null) {
+            shared = new Shared(budget.open(SHARE));
+            long bytes = Math.min(HiddenRows.bytesFor(compare.setRows()), budget.bytes() / BUDGET_PARTS);
+            // Without room the comparison is only slower.
+            var _ = shared.charge.tryAdd(bytes);
+            byRowSet.put(rowSet, shared);
+            node.scheduler().start("forget hidden rows", () -> forgetOnceIdle(rowSet));
+        }
+        shared.usedMillis = node.nowMillis();
+        return shared;
+    }
+
+    private void forgetOnceIdle(long rowSet) {
+        Shared shared = requireNonNull(byRowSet.get(rowSet));
+        do {
+            node.scheduler().sleep(KEPT_MILLIS);
+        } while (node.nowMillis() - shared.usedMillis < KEPT_MILLIS);
+        byRowSet.remove(rowSet);
+        shared.charge.close();
+    }
+
+    private static Compared compare(Compare compare, Shared shared, TableView file, long version) {
+        IndexedRows rows = file.rows();
+        if (rows == null
+                || rows.set().id() != compare.rowSet()
+                || !rows.stripes().holdsAll(StripeSet.ofShards(compare.rows().filled(), Stripes.COUNT))) {
+            throw ErrorCode.UNAVAILABLE.because("No copy of " + compare.table() + " has those rows now.");
+        }
+        MatchedNumbers numbers = new MatchedNumbers();
+        Codec better = RowMatcher.match(file, shared.hiddenOf(rows), compare.rows(), numbers);
+        return new Compared(
+                version,
+                numbers.kept(),
+                Repeats.encode(numbers.repeated()),
+                Repeats.encode(numbers.replaced()),
+                better == null ? new byte[0] : Codecs.toBytes(better));
+    }
+}
