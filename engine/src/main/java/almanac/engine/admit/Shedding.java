@@ -2,29 +2,45 @@ package almanac.engine.admit;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
- * Limits the edits that a node has in hand, once clients give up before their answers. Clients that send again without a
- * bound would otherwise keep it working for nobody, for good. Patient clients never meet the limit. Any thread.
+ * Limits the requests of one kind that a node has in hand, once clients give up before their answers. Clients that send again
+ * without a bound would otherwise keep it working for nobody, for good. Patient clients alone never meet the limit. Any thread.
  */
 public final class Shedding {
-    /** More than the memory budget lets in. */
-    private static final int WIDEST = 1 << 16;
 
-    /** Enough for 10,000 edits a second that take 25 ms each. */
-    private static final int NARROWEST = 256;
+    /** At this many times its narrowest, it is no limit. */
+    private static final int WIDEST_FACTOR = 256;
 
-    /** Each answer widens it by one, so it settles at 1,000 where a tenth of the edits are given up. */
-    private static final int NARROWED_BY_ONE_IN = 100;
+    /** With the widening by answers, it settles at four times its narrowest where a tenth of the requests are given up. */
+    private static final double NARROWING = 0.99;
 
+    /** After so long in which none was given up, it opens wide. */
+    private static final long CALM_MILLIS = 10_000;
+
+    private final int narrowest;
+    private final int widest;
+    private final LongSupplier clockMillis;
     private final Map<String, Integer> byTenant = new HashMap<>();
     private int inHand;
-    private int limit = WIDEST;
+    private double limit;
+    private long givenUpAtMillis;
+
+    public Shedding(int narrowest, LongSupplier clockMillis) {
+        this.narrowest = narrowest;
+        this.widest = narrowest * WIDEST_FACTOR;
+        this.clockMillis = clockMillis;
+        this.limit = widest;
+    }
 
     /** Throws 429 if the node has enough in hand, and this tenant its share of that. Otherwise {@link #end} must follow. */
     public synchronized void begin(String tenant) {
-        if (inHand >= limit && byTenant.getOrDefault(tenant, 0) > limit / (byTenant.size() + 1)) {
-            throw Budget.tooMany("This node has more edits than it can answer in time. Wait, and try again.");
+        if (limit < widest && clockMillis.getAsLong() - givenUpAtMillis > CALM_MILLIS) {
+            limit = widest;
+        }
+        if (limit < widest && inHand >= limit && byTenant.getOrDefault(tenant, 0) > limit / (byTenant.size() + 1)) {
+            throw Budget.tooMany("This node has more such requests than it can answer in time. Wait, and try again.");
         }
         byTenant.merge(tenant, 1, Integer::sum);
         inHand++;
@@ -33,11 +49,15 @@ public final class Shedding {
     public synchronized void end(String tenant, boolean wasGivenUp) {
         byTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
         inHand--;
-        limit = Math.clamp(wasGivenUp ? limit - limit / NARROWED_BY_ONE_IN : limit + 1, NARROWEST, WIDEST);
+        if (wasGivenUp) {
+            givenUpAtMillis = clockMillis.getAsLong();
+        }
+        limit = Math.clamp(
+                wasGivenUp ? limit * NARROWING : limit + (double) narrowest / WIDEST_FACTOR, narrowest, widest);
     }
 
-    /** Whether so many are in hand, or have been given up lately, that it pays to look for each edit's client. */
+    /** Whether so many are in hand, or have been given up lately, that it pays to look for each request's client. */
     public synchronized boolean isStrained() {
-        return inHand > NARROWEST || limit < WIDEST / 4;
+        return inHand > narrowest || limit < widest / 4.0;
     }
 }

@@ -6,7 +6,8 @@ import almanac.engine.core.AlmanacException;
 import org.junit.jupiter.api.Test;
 
 class SheddingTest {
-    private final Shedding shedding = new Shedding();
+    private long nowMillis;
+    private final Shedding shedding = new Shedding(256, () -> nowMillis);
 
     @Test
     void patientClientsAndAFewThatGiveUpMeetNoLimit() {
@@ -35,6 +36,16 @@ class SheddingTest {
 
         assertThat(shedding.isStrained()).isFalse();
         assertThat(taken("acme", 20_000)).isEqualTo(20_000);
+    }
+
+    @Test
+    void calmOpensItWide() {
+        for (int edit = 0; edit < 1000; edit++) {
+            pass(true);
+        }
+        nowMillis += 11_000;
+
+        assertThat(taken("acme", 100_000)).isEqualTo(100_000);
     }
 
     private void pass(boolean isGivenUp) {

@@ -96,6 +96,11 @@ final class Backlog extends ChannelDuplexHandler {
         isHttp1 = true;
     }
 
+    /** It is so before its requests hear of it. Any thread. */
+    boolean isClosed() {
+        return !channel.isOpen();
+    }
+
     boolean isOfNode() {
         return ofNode;
     }

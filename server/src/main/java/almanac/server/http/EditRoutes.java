@@ -2,7 +2,6 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.Tables;
-import almanac.engine.admit.Shedding;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -32,7 +31,6 @@ final class EditRoutes {
 
     private final Roster roster;
     private final Engine engine;
-    private final Shedding shedding = new Shedding();
 
     EditRoutes(Roster roster, Engine engine) {
         this.roster = roster;
@@ -90,19 +88,6 @@ final class EditRoutes {
     }
 
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
-        String tenant = exchange.tenant();
-        shedding.begin(tenant);
-        // That a client has gone shows only once the event loop has read past its request.
-        return CompletableFuture.supplyAsync(
-                        () -> exchange.request.response().closed(),
-                        shedding.isStrained() ? exchange::afterReads : Runnable::run)
-                .thenCompose(isGone ->
-                        isGone ? CompletableFuture.<Reply>failedFuture(StreamedBody.cut()) : submit(exchange, edits))
-                .whenComplete((_, _) ->
-                        shedding.end(tenant, exchange.request.response().closed()));
-    }
-
-    private CompletableFuture<Reply> submit(Exchange exchange, List<Edit> edits) {
         return engine.tables()
                 .edit(exchange.table(), exchange.caller(), edits, exchange.charge())
                 .thenApplyAsync(this::reply, exchange::onLoop);

@@ -56,6 +56,7 @@ public final class HttpApi {
     private final Engine engine;
     private final Operations operations;
     private final Capacity capacity;
+    private final Overload overload;
     private final Forwarder forwarder;
     private final Routes routes;
     private final AuditLog audit;
@@ -69,6 +70,7 @@ public final class HttpApi {
         this.operations = operations;
         capacity = new Capacity(engine, 1000 * roster.atStart().setting("stall_seconds", 60));
         audit = new AuditLog(engine.tokens(), network);
+        overload = new Overload(engine.node()::nowMillis);
         forwarder = new Forwarder(roster, network, engine);
         routes = new Routes(routes(roster, engine, operations));
     }
@@ -248,13 +250,13 @@ public final class HttpApi {
             case METRICS -> grant.require("", Access.METRICS);
             case ADMIN -> grant.require("", Access.ADMIN);
         }
-        exchange.chargeTo(
-                switch (route.guard()) {
-                    case READ, EDIT, WRITE -> exchange.path("{tenant}");
-                    case MANAGE -> requireNonNullElse(grant.tenant(), OPERATOR);
-                    case ANY_TOKEN -> requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);
-                    default -> OPERATOR;
-                });
+        String payer = switch (route.guard()) {
+            case READ, EDIT, WRITE -> exchange.path("{tenant}");
+            case MANAGE -> requireNonNullElse(grant.tenant(), OPERATOR);
+            case ANY_TOKEN -> requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);
+            default -> OPERATOR;
+        };
+        exchange.chargeTo(payer);
         exchange.readOptions();
         if (grant.access() == Access.EDIT && exchange.options().flag(Route.ABANDON_HISTORY, false)) {
             throw EditRights.lacking("pass " + Route.ABANDON_HISTORY);
@@ -270,7 +272,10 @@ public final class HttpApi {
         if (key != null && !route.isRead() && !network.isFromNode(exchange.request)) {
             exchange.onReply(engine.writesInHand().take(grant.token(), key));
         }
-        return TenantCheck.before(exchange, engine.node().catalog(), () -> dispatch(exchange, route));
+        return overload.admit(
+                exchange,
+                payer,
+                () -> TenantCheck.before(exchange, engine.node().catalog(), () -> dispatch(exchange, route)));
     }
 
     private static void requireInPath(Exchange exchange, Access wanted) {

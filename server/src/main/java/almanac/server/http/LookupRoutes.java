@@ -16,11 +16,9 @@ import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
 /** Lookups. One that this node's copy can answer at once never leaves the event loop. */
 final class LookupRoutes {
-    private static final Pattern PATHS = Pattern.compile(".*/(lookup|row|rows/\\{key})");
 
     private static final List<String> FIELDS = List.of("keys", "min_version", "wait_ms");
     private static final List<String> BATCH_FIELDS = List.of("lookups", "wait_ms");
@@ -33,7 +31,9 @@ final class LookupRoutes {
     static boolean include(Route route) {
         return route.isRead()
                 && route.place() == Route.Place.HERE
-                && PATHS.matcher(route.path()).matches();
+                && (route.path().endsWith("/lookup")
+                        || route.path().equals(EditRoutes.ROW)
+                        || route.path().equals(EditRoutes.ROW_BY_OPTION));
     }
 
     List<Route> routes() {
