@@ -81,7 +81,16 @@ One node with every role, on two cores, was frozen for 4 s. Its clients gave up 
 | At most 256 accepted connections wait for an event loop | About 2,000 a second were answered, but the backlog didn't shrink | Caught up 5 s after the freeze |
 
 The first guess was that the committer's queue was at fault. But the task thread was idle. The acceptor took connections faster than the event loop read them, so each request was dead before it could even be refused.
-A fixed limit on edits would refuse patient clients in every election, so the limit moves only when clients give up. Lookups and uploads are not shed in this way.
+A fixed limit on edits would refuse patient clients in every election, so the limit moves only when clients give up.
+
+Lookups, small uploads and other short reads later got a limit each. One node on one core was again frozen for 4 s, one run each.
+
+| | Without a limit | With one |
+|---|---|---|
+| 100 uploads of 200 rows a second | None answered from the third second on, even before the freeze | Caught up 10 s after the freeze |
+| 800 listings a second | None answered after the freeze | Caught up after 4 s |
+| 1,000 edits a second | | Caught up after 5 s |
+
 
 ## New processes
 

@@ -40,7 +40,7 @@ public record StoreNodeMarks(
         List<NodeConfig> nodes = cluster.get().listedStores();
         Round round = new Round(nodes, point);
         for (NodeConfig node : nodes) {
-            var _ = witnesses.call(node, verb, point).whenComplete(round::answered);
+            var _ = witnesses.callPatiently(node, verb, point).whenComplete(round::answered);
         }
         return round.result;
     }

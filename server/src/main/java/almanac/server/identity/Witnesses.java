@@ -37,8 +37,8 @@ public final class Witnesses {
     static final String RELAY = "relay";
 
     private static final long ASK_MILLIS = 1000;
-    /** A mark waits for a sync. */
-    private static final long MARK_MILLIS = 3000;
+    /** A mark waits for a sync, and nodes that are starting on busy cores take seconds over any call. */
+private static final long PATIENT_MILLIS = 5000;
 
     private final PeerNetwork network;
     private final Context context;
@@ -75,11 +75,16 @@ public final class Witnesses {
 
     /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
     CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
-        long millis = verb.equals(MARK) || verb.equals(RENEW) ? MARK_MILLIS : ASK_MILLIS;
-        return send(node, verb, point == null ? new byte[0] : point.toBytes(), millis);
+        
+        return send(node, verb, point == null ? new byte[0] : point.toBytes(), ASK_MILLIS);
     }
 
-    /** The same, for the word of the node that the peer reaches under that id. */
+    /** The same, for a caller that goes on once a majority has answered, and so can afford to wait for slow nodes. */
+CompletableFuture<@Nullable Testimony> callPatiently(NodeConfig node, String verb, @Nullable Point point) {
+return send(node, verb, point == null ? new byte[0] : point.toBytes(), PATIENT_MILLIS);
+}
+
+/** The same, for the word of the node that the peer reaches under that id. */
     CompletableFuture<@Nullable Testimony> askThrough(NodeConfig peer, String id) {
         return send(peer, RELAY, id.getBytes(UTF_8), 2 * ASK_MILLIS);
     }
