@@ -102,6 +102,11 @@ public final class Main implements Runnable {
     boolean version;
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("node")) {
+            // Writes may be waiting for this node.
+            runAndExit(only(NodeCommand.class), arguments);
+            return;
+        }
         if (arguments.length == 0 || !arguments[0].equals("upload")) {
             runAndExit(new CommandLine(new Main()), arguments);
             return;
@@ -113,7 +118,11 @@ public final class Main implements Runnable {
                 .daemon()
                 .start(() ->
                         JsonMapper.shared().readTree(JsonMapper.shared().writeValueAsString(List.of(Map.of("", 0)))));
-        runAndExit(new CommandLine(CommandSpec.create().name("almanac")).addSubcommand(UploadCommand.class), arguments);
+        runAndExit(only(UploadCommand.class), arguments);
+    }
+
+    private static CommandLine only(Class<?> command) {
+        return new CommandLine(CommandSpec.create().name("almanac")).addSubcommand(command);
     }
 
     /** {@code commands} are these, with any that another module adds. */

@@ -38,7 +38,7 @@ public final class Witnesses {
 
     private static final long ASK_MILLIS = 1000;
     /** A mark waits for a sync, and nodes that are starting on busy cores take seconds over any call. */
-private static final long PATIENT_MILLIS = 5000;
+    private static final long PATIENT_MILLIS = 5000;
 
     private final PeerNetwork network;
     private final Context context;
@@ -75,16 +75,16 @@ private static final long PATIENT_MILLIS = 5000;
 
     /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
     CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
-        
+
         return send(node, verb, point == null ? new byte[0] : point.toBytes(), ASK_MILLIS);
     }
 
     /** The same, for a caller that goes on once a majority has answered, and so can afford to wait for slow nodes. */
-CompletableFuture<@Nullable Testimony> callPatiently(NodeConfig node, String verb, @Nullable Point point) {
-return send(node, verb, point == null ? new byte[0] : point.toBytes(), PATIENT_MILLIS);
-}
+    CompletableFuture<@Nullable Testimony> callPatiently(NodeConfig node, String verb, @Nullable Point point) {
+        return send(node, verb, point == null ? new byte[0] : point.toBytes(), PATIENT_MILLIS);
+    }
 
-/** The same, for the word of the node that the peer reaches under that id. */
+    /** The same, for the word of the node that the peer reaches under that id. */
     CompletableFuture<@Nullable Testimony> askThrough(NodeConfig peer, String id) {
         return send(peer, RELAY, id.getBytes(UTF_8), 2 * ASK_MILLIS);
     }

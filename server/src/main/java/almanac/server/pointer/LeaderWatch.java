@@ -26,7 +26,7 @@ final class LeaderWatch {
     private final long patienceMillis;
     private final Map<RaftPeerId, Long> reconnectAtNanos = new HashMap<>();
     private long allFedAtNanos = System.nanoTime();
-private boolean wasLacking;
+    private boolean wasLacking;
 
     LeaderWatch(RaftServer server, RaftServer.Division division, RaftSettings settings) {
         this.server = server;
@@ -47,10 +47,10 @@ private boolean wasLacking;
                 .allMatch(voter -> voter.equals(server.getId()) || fed.contains(voter));
         long now = System.nanoTime();
         boolean lacks = !allFed && division.getInfo().isLeader();
-// A new leader has no senders for a moment, and the last look may be long ago.
-boolean stillLacks = lacks && wasLacking;
-wasLacking = lacks;
-if (!stillLacks) {
+        // A new leader has no senders for a moment, and the last look may be long ago.
+        boolean stillLacks = lacks && wasLacking;
+        wasLacking = lacks;
+        if (!stillLacks) {
             allFedAtNanos = now;
         } else if (now - allFedAtNanos > TimeUnit.MILLISECONDS.toNanos(patienceMillis)) {
             allFedAtNanos = now;
