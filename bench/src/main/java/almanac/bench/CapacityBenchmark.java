@@ -302,7 +302,11 @@ final class CapacityBenchmark extends Benchmark {
                     time("moving", this::turnHot);
                     time("moved", wait);
                 }
-                case LARGEST -> whileLargestIsBusy(() -> time(name, wait));
+                case LARGEST ->
+                    whileLargestIsBusy(() -> {
+                        time("rising", this::turnHot);
+                        time(name, wait);
+                    });
                 case BUSY_REPLACE -> whileLargestIsBusy(() -> replace(name));
                 case AMPLE -> {
                     group.limitMemory(-1);

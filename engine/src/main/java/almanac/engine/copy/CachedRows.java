@@ -47,7 +47,7 @@ public final class CachedRows {
     /** For a thread that may wait: the view, reading through the cache if its data files are on the disk. */
     public TableView over(Copy copy, TableView view) {
         CopyState.Loaded loaded = copy.loaded();
-        if (loaded == null || !loaded.view().equals(view) || !isOnDisk(loaded, true)) {
+        if (loaded == null || !loaded.view().equals(view) || !loaded.isOnDisk(true)) {
             return view;
         }
         return view.through((keys, files) -> find(copy, fileOf(loaded), keys, files));
@@ -56,7 +56,7 @@ public final class CachedRows {
     /** What a read of the view gives, or null if it needs the disk. */
     public <T> @Nullable T ifAllCached(Copy copy, TableView view, Function<TableView, @Nullable T> read) {
         CopyState.Loaded loaded = copy.loaded();
-        if (loaded == null || !loaded.view().equals(view) || isOnDisk(loaded, false) || !isOnDisk(loaded, true)) {
+        if (loaded == null || !loaded.view().equals(view) || loaded.isOnDisk(false) || !loaded.isOnDisk(true)) {
             return null;
         }
         boolean[] missed = {false};
@@ -66,11 +66,6 @@ public final class CachedRows {
             return rows;
         }));
         return missed[0] ? null : result;
-    }
-
-    private static boolean isOnDisk(CopyState.Loaded loaded, boolean ofBase) {
-        return loaded.parts().stream()
-                .anyMatch(part -> part.isBase() == ofBase && part.files().isOnDisk());
     }
 
     private static long fileOf(CopyState.Loaded loaded) {

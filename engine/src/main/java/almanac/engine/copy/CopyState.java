@@ -33,6 +33,16 @@ sealed interface CopyState {
             List<Copy.Part> parts,
             long heapBytes)
             implements CopyState {
+        /** Whether any of its upload's data files is, or else any of those above them. */
+        boolean isOnDisk(boolean ofBase) {
+            for (Copy.Part part : parts) {
+                if (part.isBase() == ofBase && part.files().isOnDisk()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         boolean hasAnyOf(Set<FileRef> keyed, RowSet rows) {
             IndexedRows own = view.rows();
             return !Collections.disjoint(keyed, files.keySet())

@@ -82,14 +82,19 @@ final class HotFiles {
         return tally;
     }
 
-    /** Holds the small files among a hot copy's next, before lookups meet them. The next round counts them. */
+    /** Holds the small files among a busy copy's next, before lookups meet them. The next round counts them. */
     void prepare(Copy copy, List<Copy.Part> next) {
-        if (!wasScarce || !copy.heat.isSteady() || copy.isOnDisk()) {
+        CopyState.Loaded now = copy.loaded();
+        if (!wasScarce || !copy.heat.isSteady() || now == null || now.isOnDisk(false)) {
             return;
         }
+        boolean holdsBase = !now.isOnDisk(true);
         List<CompletableFuture<?>> holds = new ArrayList<>();
         for (Copy.Part part : next) {
-            if (part.layerBytes() <= PREPARED_BYTES && !held.contains(part.files()) && !coming.contains(part.files())) {
+            if ((holdsBase || !part.isBase())
+                    && part.layerBytes() <= PREPARED_BYTES
+                    && !held.contains(part.files())
+                    && !coming.contains(part.files())) {
                 holds.add(hold(part.files(), part.files().filesWithin(PREPARED_BYTES), true));
             }
         }

@@ -128,7 +128,7 @@ public final class Residence implements Pages {
 
     Source addRows(MemorySegment mapped) {
         add(mapped);
-        return new File(mapped);
+        return new File(mapped, files.size() - 1);
     }
 
     KeyedFile addKeyed(MemorySegment mapped) {
@@ -152,12 +152,18 @@ public final class Residence implements Pages {
 
     private final class File implements Source {
         final MemorySegment mapped;
+        final int place;
 
         /** Where the last read from the disk ended. Threads that race for it cost a call or a page fault. */
         long readEnd = -1;
 
-        File(MemorySegment mapped) {
+        File(MemorySegment mapped, int place) {
             this.mapped = mapped;
+            this.place = place;
+        }
+
+        boolean isOnDisk() {
+            return Residence.this.isOnDisk() && place >= heldFiles;
         }
 
         @Override

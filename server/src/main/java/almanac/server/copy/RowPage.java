@@ -29,10 +29,15 @@ final class RowPage {
     private static final int VALUE_SHIFT = Byte.SIZE;
     private static final int KEY_SHIFT = VALUE_SHIFT + Character.SIZE;
     private static final int HASH_SHIFT = KEY_SHIFT + Character.SIZE;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final byte[] NONE = new byte[0];
 
     private byte[] entries = NONE;
     private volatile int end;
+
+    /** Stored only so that the compiler keeps the loads. */
+    @SuppressWarnings("unused")
+    private int loaded;
 
     static int bytesOf(byte[] key, byte[] value) {
         return KEY_OFFSET + key.length + value.length;
@@ -76,6 +81,10 @@ final class RowPage {
     }
 
     private int find(long hash, long file, byte[] key) {
+        // Each entry's place depends on the last, so the walk would take its cache misses one by one.
+        for (int at = 0, limit = end; at < limit; at += CACHE_LINE_BYTES) {
+            loaded += entries[at];
+        }
         long head = headOf(hash, key);
         for (int at = 0, limit = end; at < limit; at = after(at)) {
             if ((wordAt(at) ^ head) >>> KEY_SHIFT == 0
