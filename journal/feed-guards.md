@@ -44,4 +44,4 @@ Each figure is the median and the worst of five alternating replaces in which ni
 
 Rules are lost in the noise. The guard makes a large file that is stored whole five times as slow, since the builder opens both files and looks each row up in the other.
 A file that is stored as a difference has its counts for nothing. The next step is to count the kept keys while the copies build the index.
-Neither has been timed at 8 GB, and adding a column has not been timed.
+Neither has been timed at 8 GB. Adding a column to 1M rows took 2.2 to 2.5 s by the command line, with its start.

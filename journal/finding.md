@@ -29,6 +29,8 @@ A cursor counts only matching rows, so a search goes on across a fold as any lis
 | With gzip | 0.43; 45% | 2.2; 37% |
 
 Most of that text has a letter beyond ASCII, and folding its case built a new string each time. It now does so only if a letter changes.
+With ASCII folded a word at a time, and the JDK's search of strings, `contains` took 1.1 s on those rows (four cores for five nodes; median of four). Neither change was told from the noise alone.
+Fetching the next window while one is searched gave 0.9 s, with 1.0 at worst. `where` took 0.6 and then 0.75 s, so the host's noise is as large as that gain. A page still has one worker, for the lookups' sake.
 
 ## Compression
 

@@ -1,5 +1,6 @@
 package almanac.engine.history;
 
+import java.util.concurrent.CompletableFuture;
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -68,6 +69,7 @@ final class RowPages {
     private final KeyedMatches keyed;
     private int filteredWindows;
     private @Nullable RowFileWindows windows;
+    private StoredRows.@Nullable Window ahead;
     private long bytes;
     private Tally passed = Tally.NONE;
     private Tally toSkip = Tally.NONE;
@@ -222,8 +224,8 @@ final class RowPages {
         if (start >= windows.stored().endPlace()) {
             throw Page.badCursor();
         }
-        StoredRows.Window window = windows.at((int) start, filter == null ? 0 : FILTERED_WINDOW_BYTES);
-        RecordBatch batch = filter == null ? batchOf(window) : node.compute(() -> batchOf(window));
+        StoredRows.Window window = ahead != null ? ahead : windows.at((int) start, filter == null ? 0 : FILTERED_WINDOW_BYTES);
+        RecordBatch batch = filter == null ? batchOf(window) : searched(window, windows);
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {
             int from = row;
@@ -255,6 +257,13 @@ final class RowPages {
         }
         filteredWindows += filter == null ? 0 : 1;
         return row < batch.count() ? start << ROW_BITS | row : (long) window.nextPlace() << ROW_BITS;
+    }
+
+    /** Meanwhile it fetches the file's next window, which is where this page goes on if it does. */
+    private RecordBatch searched(StoredRows.Window window, RowFileWindows file) {
+        CompletableFuture<RecordBatch> matches = node.scheduler().compute(() -> batchOf(window));
+        ahead = window.nextPlace() > 0 ? file.at(window.nextPlace(), FILTERED_WINDOW_BYTES) : null;
+        return node.await(matches);
     }
 
     /** The window's rows that match as they are in the file. */
