@@ -3,9 +3,12 @@ package almanac.reference;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The seeds that a test plays: some fixed ones, and some fresh ones that no earlier code has met.
@@ -18,6 +21,7 @@ public final class Seeds {
     private static final String ORIGIN = "seeds.origin";
     private static final long LEAST_FRESH = 1_000_000;
     private static final long MOST_FRESH = 1_000_000_000_000L;
+    private static final int MOST_FURTHER = 24;
 
     private final long first;
     private final long last;
@@ -47,13 +51,31 @@ public final class Seeds {
     /** Plays every seed, also after one has failed. Each failure names the command that replays it. */
     public void play(LongConsumer story) {
         String test = runningTest();
-        assertAll(of(test).mapToObj(seed -> () -> {
-            try {
-                story.accept(seed);
-            } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError("Replay with: " + replay(test, seed) + "\n" + e, e);
+        assertAll(of(test).mapToObj(seed -> () -> play(test, seed, story)));
+    }
+
+    /**
+     * The same for stories that must count each of the cases in the tally. Any change to the engine changes what a seed meets, so it plays
+     * on after the fixed seeds until they have. Chosen seeds needn't meet them.
+     */
+    public void playUntilMet(Map<String, Integer> tally, LongConsumer story, String... cases) {
+        play(story);
+        for (long seed = last + 1;
+                !areChosen() && Stream.of(cases).anyMatch(each -> tally.getOrDefault(each, 0) == 0);
+                seed++) {
+            if (seed > last + MOST_FURTHER) {
+                throw new AssertionError("The stories should meet " + List.of(cases) + ", but met " + tally);
             }
-        }));
+            play(runningTest(), seed, story);
+        }
+    }
+
+    private static void play(String test, long seed, LongConsumer story) {
+        try {
+            story.accept(seed);
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("Replay with: " + replay(test, seed) + "\n" + e, e);
+        }
     }
 
     private LongStream of(String test) {

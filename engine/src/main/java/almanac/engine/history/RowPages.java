@@ -1,6 +1,5 @@
 package almanac.engine.history;
 
-import java.util.concurrent.CompletableFuture;
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -29,6 +28,7 @@ import almanac.format.view.Overlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -224,7 +224,8 @@ final class RowPages {
         if (start >= windows.stored().endPlace()) {
             throw Page.badCursor();
         }
-        StoredRows.Window window = ahead != null ? ahead : windows.at((int) start, filter == null ? 0 : FILTERED_WINDOW_BYTES);
+        StoredRows.Window window =
+                ahead != null ? ahead : windows.at((int) start, filter == null ? 0 : FILTERED_WINDOW_BYTES);
         RecordBatch batch = filter == null ? batchOf(window) : searched(window, windows);
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {

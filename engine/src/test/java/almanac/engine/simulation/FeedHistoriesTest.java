@@ -1,7 +1,6 @@
 package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
 import almanac.engine.core.AlmanacException;
@@ -38,23 +37,19 @@ class FeedHistoriesTest {
                 List.of(Scene::small, Scene::aged, Scene::largeForADay, Scene::nightly);
         Seeds.fixed(0, 7)
                 .andFresh(4)
-                .play(seed -> stages.get((int) (seed % 4)).accept(scene -> {
-                    new Feeds(scene, new Dice(seed), seed % 2 == 0 ? 0 : 120).play();
-                    scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
-                }));
-        if (Seeds.areChosen()) {
-            System.out.println("The feeds met " + met);
-        } else {
-            assertThat(met)
-                    .containsKeys(
-                            "merge over uploads",
-                            "replace over uploads",
-                            "undo over uploads",
-                            "upload over a column",
-                            "rule_violation",
-                            "source_changed",
-                            "too_many_removed");
-        }
+                .playUntilMet(
+                        met,
+                        seed -> stages.get((int) (seed % 4)).accept(scene -> {
+                            new Feeds(scene, new Dice(seed), seed % 2 == 0 ? 0 : 120).play();
+                            scene.auditor.met.forEach((what, count) -> met.merge(what, count, Integer::sum));
+                        }),
+                        "merge over uploads",
+                        "replace over uploads",
+                        "undo over uploads",
+                        "upload over a column",
+                        "rule_violation",
+                        "source_changed",
+                        "too_many_removed");
     }
 
     private static final class Feeds {

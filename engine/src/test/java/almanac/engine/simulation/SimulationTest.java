@@ -16,54 +16,61 @@ class SimulationTest {
     @Test
     void promisesHoldWhateverFails() {
         Map<String, Integer> tally = new TreeMap<>();
-        Seeds.fixed(0, 31).andFresh(8).play(seed -> Simulation.run(seed, tally));
-        if (!Seeds.areChosen()) {
-            assertThat(tally)
-                    .as("what the clients met")
-                    .containsKeys(
-                            "replace ok",
-                            "replace conflict",
-                            "commit ok",
-                            "late-part ok",
-                            "restore ok",
-                            "undo ok",
-                            "drop ok",
-                            "export ok")
-                    .containsKeys(
-                            "edit row_changed", "edit idempotency_key_reused", "edit unavailable", "answer stale");
-        }
+        Seeds.fixed(0, 31)
+                .andFresh(8)
+                .playUntilMet(
+                        tally,
+                        seed -> Simulation.run(seed, tally),
+                        "replace ok",
+                        "replace conflict",
+                        "commit ok",
+                        "late-part ok",
+                        "restore ok",
+                        "undo ok",
+                        "drop ok",
+                        "export ok",
+                        "edit row_changed",
+                        "edit idempotency_key_reused",
+                        "edit unavailable",
+                        "answer stale");
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "PLAIN")
     void promisesHoldForEveryKindOfKey(StoryKeys keys) {
         Map<String, Integer> tally = new TreeMap<>();
-        Seeds.fixed(0, 2).andFresh(1).play(seed -> Simulation.run(seed, keys, tally));
-        if (!Seeds.areChosen()) {
-            assertThat(tally).as("what the clients met").containsKeys("replace ok", "edit ok", "answer fresh");
-        }
+        Seeds.fixed(0, 2)
+                .andFresh(1)
+                .playUntilMet(
+                        tally, seed -> Simulation.run(seed, keys, tally), "replace ok", "edit ok", "answer fresh");
     }
 
     @Test
     void promisesHoldUnderPurges() {
         Map<String, Integer> tally = new TreeMap<>();
-        Seeds.fixed(0, 7).andFresh(2).play(seed -> Simulation.runWithPurges(seed, tally));
-        if (!Seeds.areChosen()) {
-            assertThat(tally).as("what the clients met").containsKeys("purge ok", "purge conflict", "replace ok");
-            assertThat(tally.get("erased rows")).isPositive();
-        }
+        Seeds.fixed(0, 7)
+                .andFresh(2)
+                .playUntilMet(
+                        tally,
+                        seed -> Simulation.runWithPurges(seed, tally),
+                        "purge ok",
+                        "purge conflict",
+                        "replace ok",
+                        "erased rows");
     }
 
     @Test
     void promisesHoldWhereFeedsMeet() {
         Map<String, Integer> tally = new TreeMap<>();
-        Seeds.fixed(0, 3).andFresh(2).play(seed -> Simulation.runWithFeeds(seed, tally));
-        if (!Seeds.areChosen()) {
-            assertThat(tally)
-                    .as("what the clients met")
-                    .containsKeys("merge over uploads", "replace over uploads", "expiries");
-            assertThat(tally.get("repeats")).isPositive();
-        }
+        Seeds.fixed(0, 3)
+                .andFresh(2)
+                .playUntilMet(
+                        tally,
+                        seed -> Simulation.runWithFeeds(seed, tally),
+                        "merge over uploads",
+                        "replace over uploads",
+                        "expiries",
+                        "repeats");
     }
 
     /** Any change to the engine changes what a seed meets, so this plays on until the stories have reached all of it. */
