@@ -5,6 +5,7 @@ import almanac.cli.cluster.NodeLaunch;
 import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
 import almanac.server.disk.PageCache;
+import almanac.server.node.Footprint;
 import almanac.server.node.NodeFolder;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -40,6 +41,11 @@ final class CapacityBenchmark extends Benchmark {
     private static final int STALLED_READS_PER_SECOND = 10;
     private static final Duration STALL = Duration.ofSeconds(1);
     private static final Duration TURNING_HOT = Duration.ofSeconds(30);
+    private static final int SHRINKING_STEPS = 32;
+
+    /** A p99 above it shows that the stalled disk was read. */
+    private static final double STALLED_MILLIS = 100;
+
     private static final int LEAST_HEAP_MEGABYTES = 256;
     private static final long MEGABYTE = 1 << 20;
 
@@ -51,6 +57,7 @@ final class CapacityBenchmark extends Benchmark {
         MOVE,
         LARGEST,
         BUSY_REPLACE,
+        SHRINK,
         AMPLE
     }
 
@@ -127,8 +134,9 @@ final class CapacityBenchmark extends Benchmark {
                 cluster.running == null && cluster.serving == 1,
                 "this needs a cluster of its own, with one serving node");
         require(
-                !phases.contains(Phase.AMPLE) || durationSeconds == 0,
-                "the phase ample lifts the limit for good, so it can't be repeated by --duration");
+                !phases.contains(Phase.AMPLE)
+                        || (durationSeconds == 0 && phases.lastIndexOf(Phase.SHRINK) < phases.indexOf(Phase.AMPLE)),
+                "the phase ample lifts the limit for good, so it must come after shrink, and without --duration");
         long otherBytes = (long) (times * megabytes * MEGABYTE) - TableSet.copyBytes(data.rows);
         require(
                 tables >= 10 && hotShare > 0 && otherBytes >= 2.5 * hotShare * megabytes * MEGABYTE,
@@ -281,6 +289,7 @@ final class CapacityBenchmark extends Benchmark {
                     for (Phase phase : phases) {
                         play(phase);
                     }
+                    reportFootprint();
                 } while (secondsSince(startNanos) < durationSeconds);
             } finally {
                 lookups.forEach(Schedule::stop);
@@ -308,6 +317,7 @@ final class CapacityBenchmark extends Benchmark {
                         time(name, wait);
                     });
                 case BUSY_REPLACE -> whileLargestIsBusy(() -> replace(name));
+                case SHRINK -> shrink();
                 case AMPLE -> {
                     group.limitMemory(-1);
                     time("filling", () -> Thread.sleep(TURNING_HOT));
@@ -332,6 +342,17 @@ final class CapacityBenchmark extends Benchmark {
             work.run();
             more.stop();
             cold = usual;
+        }
+
+        private void reportFootprint() throws InterruptedException {
+            Footprint files = Footprint.of(folder);
+            Metrics.Sample node = run.metrics.of(Role.SERVE);
+            report.line(
+                    "footprint",
+                    "heap %,.0f MB after collection; %,d files of %,d MB",
+                    node.most("jvm_gc_live_data_size_bytes") / MEGABYTE,
+                    files.files(),
+                    files.bytes() / MEGABYTE);
         }
 
         private Schedule lookUp(double keysPerSecond, Timings timings, Supplier<TableSet> among) {
@@ -380,6 +401,23 @@ final class CapacityBenchmark extends Benchmark {
                     Arrays.stream(reads)
                             .mapToObj(count -> Long.toString(Math.round(count / 1000.0)))
                             .collect(Collectors.joining(" ")));
+        }
+
+        /** Finds the least memory in which the hot tables need no disk. */
+        private void shrink() throws IOException, InterruptedException {
+            int enough = 0;
+            for (int step = SHRINKING_STEPS; step > SHRINKING_STEPS / 2; step--) {
+                int limit = megabytes * step / SHRINKING_STEPS;
+                group.limitMemory(limit * MEGABYTE);
+                time("within_" + limit, this::stall);
+                if (hotTimes.worstP99(Series.LOOKUP_OTHERS) > STALLED_MILLIS) {
+                    break;
+                }
+                enough = limit;
+            }
+            report.line("least", enough == 0 ? "--memory is too little" : "%,d MB are enough", enough);
+            report.figure("least_megabytes", enough == 0 ? Double.NaN : enough);
+            group.limitMemory(megabytes * MEGABYTE);
         }
 
         private void stall() throws IOException, InterruptedException {

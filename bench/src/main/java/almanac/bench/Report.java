@@ -27,7 +27,7 @@ final class Report {
     }
 
     synchronized void line(String label, String pattern, Object... values) {
-        out.println(format("%-11s", label) + format(pattern, values));
+        out.println(format("%-10s ", label) + format(pattern, values));
         out.flush();
     }
 

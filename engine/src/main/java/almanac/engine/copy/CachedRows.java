@@ -56,7 +56,11 @@ public final class CachedRows {
     /** What a read of the view gives, or null if it needs the disk. */
     public <T> @Nullable T ifAllCached(Copy copy, TableView view, Function<TableView, @Nullable T> read) {
         CopyState.Loaded loaded = copy.loaded();
-        if (loaded == null || !loaded.view().equals(view) || loaded.isOnDisk(false) || !loaded.isOnDisk(true)) {
+        if (loaded == null
+                || !loaded.view().equals(view)
+                || copy.isScanned()
+                || loaded.isOnDisk(false)
+                || !loaded.isOnDisk(true)) {
             return null;
         }
         boolean[] missed = {false};
