@@ -22,9 +22,9 @@ def patch(name, *pairs):
 
 
 big = "work.replacement().file().rows() > 1e7"
-patch("Receiver", ("long rows = 0;", "long began = System.nanoTime(), waited = 0;", ""),
-      ("files.add(matched.fresh());", "waited -= System.nanoTime();", "waited += System.nanoTime();"),
-      ("List<FileRef> saved = files.finish();", lap('"parsed in " + (System.nanoTime() - began) / 1000000 + " of which for the store " + waited / 1000000', "rows > 1e7"), lap('"saved"', "rows > 1e7")))
+patch("Receiver", ("long rows = 0;", "long began = System.nanoTime(); long[] waited = {0};", ""),
+      ("files.add(matched.fresh());", "waited[0] -= System.nanoTime();", "waited[0] += System.nanoTime();"),
+      ("List<FileRef> saved = files.finish();", lap('"parsed in " + (System.nanoTime() - began) / 1000000 + " of which for the store " + waited[0] / 1000000', "rows > 1e7"), lap('"saved"', "rows > 1e7")))
 patch("Staging", ("indexDeadline = node.nowMillis() + DEAD", lap('"fetched"', "true"), ""), ("indexDeadline = Math.min(", lap('"indexed"', "true"), ""))
 patch("UploadWorkflow", ("staging.await();", lap('"built"', big), lap('"staged"', big)), ("work = catchUp.to(table, work);", "", lap('"rebased"', big)),
       ("if (known != null\n", lap('"committed"', big), ""))
