@@ -12,7 +12,7 @@ import io.vertx.core.net.impl.ConnectionBase;
  * halves the rate, since the sender's side pays too. State is the loop's.
  */
 final class Wakeups {
-    static final int RARE_BYTES = 512 << 10;
+    static final int RARE_BYTES = 2 << 20;
 
     /** Linux sizes a socket's buffer by the round trip, which nearby is too little. Asking for so much once makes it hold that. */
     private static final int BUFFERED_BYTES = 6 << 20;
