@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * loop. Netty only decodes and decrypts. One thread at a time.
  */
 final class BlockingConnection {
-    private static final int READ_BYTES = 128 << 10;
+    private static final int READ_BYTES = 256 << 10;
     private static final int CHECK_MILLIS = 50;
 
     private final SocketChannel socket;

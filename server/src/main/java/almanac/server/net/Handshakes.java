@@ -2,6 +2,7 @@ package almanac.server.net;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -44,7 +45,10 @@ final class Handshakes {
                         port.handler(new Acceptor());
                     }
                     try {
-                        return method.invoke(plain, arguments);
+                        Object result = method.invoke(plain, arguments);
+                        return result instanceof ChannelFactory<?> channels
+                                ? (ChannelFactory<Channel>) () -> WithinMachine.watch(channels.newChannel())
+                                : result;
                     } catch (InvocationTargetException e) {
                         throw e.getCause();
                     }
@@ -95,7 +99,6 @@ final class Handshakes {
     }
 
     private void watch(Channel channel) {
-        WithinMachine.stopPacing(channel);
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             begin(channel);

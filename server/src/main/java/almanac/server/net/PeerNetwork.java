@@ -164,7 +164,6 @@ public final class PeerNetwork {
     /** Makes what is sent on the connection yield to other traffic on its link. Call it on the connection's event loop. */
     public HttpConnection forBulk(HttpConnection connection) {
         Channel channel = ((ConnectionBase) connection).channel();
-        WithinMachine.stopPacing(channel);
         bulkLinks.pace(channel);
         return connection;
     }

@@ -1,6 +1,5 @@
 package almanac.server.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -68,16 +67,6 @@ class PacedSendingTest {
         assertThat(BulkLinks.crossesALink(own, own)).isFalse();
         assertThat(BulkLinks.crossesALink(own, InetAddress.ofLiteral("192.0.2.2")))
                 .isTrue();
-    }
-
-    @Test
-    void kernelDoesNotPaceWithinAMachineEither() throws IOException {
-        WithinMachine.stopPacing(sender);
-        transfer(1 << 20);
-
-        assertThat(US_ASCII.decode(sender.config().getOption(WithinMachine.CONGESTION_CONTROL))
-                        .toString())
-                .isEqualTo("reno");
     }
 
     private void transfer(int bytes) throws IOException {

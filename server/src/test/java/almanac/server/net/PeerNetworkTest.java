@@ -19,12 +19,16 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -177,6 +181,27 @@ class PeerNetworkTest {
             ByteBuffer body = ByteBuffer.allocate((int) download.length());
             download.fill(body);
             return body.array();
+        }
+    }
+
+    @Test
+    void bothEndsOfAConnectionOverLoopbackAreUnpaced() {
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            CompletableFuture<NetSocket> accepted = new CompletableFuture<>();
+            int port = vertx.createNetServer()
+                    .connectHandler(accepted::complete)
+                    .listen(0, "127.0.0.1")
+                    .await()
+                    .actualPort();
+            NetClient client = vertx.createNetClient();
+            for (NetSocket end : List.of(client.connect(port, "127.0.0.1").await(), accepted.join())) {
+                ByteBuffer name = ((ConnectionBase) end).channel().config().getOption(WithinMachine.CONGESTION_CONTROL);
+                assertThat(StandardCharsets.US_ASCII.decode(name).toString()).isEqualTo("reno");
+            }
+            client.close().await();
+        } finally {
+            vertx.close().await();
         }
     }
 
