@@ -52,7 +52,7 @@ So something else bounds it there, perhaps the store's disk or a serial stage. T
 
 ## Left
 
-- **gzip is the worst gap.** zlib inflates in the serial step, at 150 ns a row, so 8 GB take 30 s or more. Java's `Inflater` can't start at a bit or stop at a block, so inflating in parallel would need an inflater of our own. We know of no faster library that streams.
+- gzip was the worst gap, at 150 ns a row in the serial step. It is now [inflated on many cores](gzip.md).
 - Parquet can't be read until its last byte is here.
 - **Standing edits** cost 1.9 µs each after the last byte: 0.8 for the two rows, 0.7 for the rule and 0.2 for the walk (1.5M edits, three replaces). No line has over 6%. So 26M edits need 30 to 50 CPU seconds, and still miss their target. Looking up the previous rows during the arrival would only move a fifth of that to where the cores are full.
 - The paced upload was not timed again.

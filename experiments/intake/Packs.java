@@ -34,7 +34,7 @@ Supplier<double[]> passes(String file) throws IOException {
             .mapToObj(at -> Arrays.copyOfRange(text, Math.min(text.length, at << 20), Math.min(text.length, (at + 1) << 20)))
             .toList();
     Packing packing = new Packing(new KeyHash(42));
-    var parser = new ParallelRowParser(threads, name -> Thread.ofPlatform().daemon().name(name).factory(), threads * (256L << 20),
+    var parser = new ParallelRowParser(threads, name -> Thread.ofPlatform().daemon().name(name).factory(), threads * (Long.getLong("memory", 256) << 20),
             1 << 29, new Leases(1 << 30, 0), new Spools(Files.createTempDirectory("spools"), _ -> false, _ -> {}));
     return () -> read(parser, file, pieces.iterator(), packing);
 }

@@ -28,10 +28,16 @@ public final class ChunkBuffer {
 
     /** Adds a copy of the next field. */
     public void addField(byte[] source, int from, int to) {
+        int moved = addText(source, from, to);
+        addBounds(from + moved, to + moved);
+    }
+
+    /** Copies the text that holds the next fields, and returns how far it has moved. Their bounds are added by {@link #addBounds}. */
+    public int addText(byte[] source, int from, int to) {
         int start = text.size;
         text.size += to - from;
         Words.copy(source, from, text.reach(text.size + Chunk.SLACK_BYTES), start, to - from);
-        addBounds(start, text.size);
+        return start - from;
     }
 
     public void endRow() {
@@ -116,7 +122,7 @@ public final class ChunkBuffer {
         endRow();
     }
 
-    private void addBounds(int start, int end) {
+    public void addBounds(int start, int end) {
         int[] all = reserve(1);
         all[boundsEnd++] = start;
         all[boundsEnd++] = end;

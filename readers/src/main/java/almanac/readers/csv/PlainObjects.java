@@ -1,7 +1,9 @@
 package almanac.readers.csv;
 
+import static almanac.format.bytes.Words.areEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.format.codec.ChunkBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,10 @@ public final class PlainObjects {
     }
 
     private final byte[] text;
-    private final RowText row;
+    private final int validEnd;
+    private final int[] starts;
+    private final int[] lengths;
+    private final RecordWriter writer;
 
     /** In their quotes. Null for one that JSON must escape. */
     private final @Nullable Literal[] names;
@@ -42,12 +47,21 @@ public final class PlainObjects {
     /** For each column, the last call that met it. */
     private final int[] metIn;
 
+    /** For each value of the last object that was read by its names: where the text before it starts, its length, and the column. */
+    private final int[] gaps;
+
+    private int gapsEnd;
     private int calls;
 
     /** The array has {@link RowReader#PADDING_BYTES} to spare. */
-    public PlainObjects(List<String> columns, byte[] text, int length, RowText row) {
+    public PlainObjects(Places places, byte[] text, int length) {
+        List<String> columns = places.names();
         this.text = text;
-        this.row = row;
+        validEnd = RecordScanner.firstInvalidByte(text, length);
+        starts = new int[columns.size()];
+        lengths = new int[columns.size()];
+        writer = new RecordWriter(places, starts, lengths);
+        gaps = new int[3 * columns.size()];
         names = columns.stream()
                 .map(name -> name.chars().anyMatch(next -> next < ' ' || next == '"' || next == '\\')
                         ? null
@@ -58,13 +72,38 @@ public final class PlainObjects {
         text[length] = 0;
     }
 
-    /** Fills the row from the object that starts there, and returns where that ends, or {@link #OTHER}. */
+    /** Reads the object that starts there, and returns where it ends, or {@link #OTHER}, also if its row has a flaw. */
     public int read(int start) {
+        int end = readLikeLast(start);
+        end = end == OTHER ? readByNames(start) : end;
+        return end != OTHER && end <= validEnd && writer.measure(text) == null ? end : OTHER;
+    }
+
+    /** Adds the row of the object that was last read. */
+    public void addTo(ChunkBuffer rows, int start, int end) {
+        writer.add(text, start, end, rows);
+    }
+
+    /** Most objects differ from the one before only in their values. */
+    private int readLikeLast(int start) {
+        int at = start;
+        for (int gap = 0; gap < gapsEnd && at != OTHER; gap += 3) {
+            int length = gaps[gap + 1];
+            at = at + length <= validEnd && areEqual(text, at, text, gaps[gap], length)
+                    ? readValue(at + length, gaps[gap + 2])
+                    : OTHER;
+        }
+        return at > start && text[at] == '}' ? at + 1 : OTHER;
+    }
+
+    private int readByNames(int start) {
         if (text[start] != '{') {
             return OTHER;
         }
         calls++;
-        row.clear();
+        gapsEnd = 0;
+        Arrays.fill(lengths, 0);
+        int lastEnd = start;
         int triesLeft = MOST_PASSES * names.length;
         int column = names.length - 1;
         int at = start;
@@ -80,24 +119,33 @@ public final class PlainObjects {
             }
             metIn[column] = calls;
             at = afterSpaces(at + name.length);
-            at = text[at] == ':' ? readValue(afterSpaces(at + 1)) : OTHER;
+            int value = text[at] == ':' ? afterSpaces(at + 1) : OTHER;
+            at = value == OTHER ? OTHER : readValue(value, column);
             if (at == OTHER) {
                 return OTHER;
             }
-            row.endValue(column);
+            gaps[gapsEnd++] = lastEnd;
+            gaps[gapsEnd++] = value - lastEnd;
+            gaps[gapsEnd++] = column;
+            lastEnd = at;
             at = afterSpaces(at);
         } while (text[at] == ',');
         return text[at] == '}' ? at + 1 : OTHER;
     }
 
-    private int readValue(int start) {
-        return switch (text[start]) {
+    private int readValue(int start, int column) {
+        byte first = text[start];
+        int end = switch (first) {
             case '"' -> readString(start + 1);
             case 'n' -> has(start, NULL) ? start + NULL.length : OTHER;
-            case 't' -> has(start, TRUE) ? take(start, start + TRUE.length) : OTHER;
-            case 'f' -> has(start, FALSE) ? take(start, start + FALSE.length) : OTHER;
+            case 't' -> has(start, TRUE) ? start + TRUE.length : OTHER;
+            case 'f' -> has(start, FALSE) ? start + FALSE.length : OTHER;
             default -> readNumber(start);
         };
+        int quotes = first == '"' ? 1 : 0;
+        starts[column] = start + quotes;
+        lengths[column] = first == 'n' || end == OTHER ? 0 : end - start - 2 * quotes;
+        return end;
     }
 
     private int readString(int start) {
@@ -106,7 +154,7 @@ public final class PlainObjects {
             long stops = Words.matches(word, Words.QUOTES) | Words.matches(word, BACKSLASHES) | Words.below(word, ' ');
             if (stops != 0) {
                 int end = at + Words.firstMarked(stops);
-                return text[end] == '"' ? take(start, end) + 1 : OTHER;
+                return text[end] == '"' ? end + 1 : OTHER;
             }
         }
     }
@@ -115,13 +163,7 @@ public final class PlainObjects {
     private int readNumber(int start) {
         int at = text[start] == '-' ? start + 1 : start;
         int end = text[at] == '0' ? at + 1 : afterDigits(at);
-        end = end != OTHER && text[end] == '.' ? afterDigits(end + 1) : end;
-        return end == OTHER ? OTHER : take(start, end);
-    }
-
-    private int take(int start, int end) {
-        row.append(text, start, end - start);
-        return end;
+        return end != OTHER && text[end] == '.' ? afterDigits(end + 1) : end;
     }
 
     private boolean has(int at, Literal wanted) {

@@ -240,18 +240,23 @@ final class RecordScanner {
         }
     }
 
-    private static int firstInvalidByte(byte[] text, int end) {
-        int ascii = 0;
-        while (ascii + ASCII_STEP_BYTES <= end && Words.isAscii(text, ascii, ascii + ASCII_STEP_BYTES)) {
-            ascii += ASCII_STEP_BYTES;
+    /** The decoder is quick only up to the first byte that isn't ASCII, so it gets short stretches from each such byte on. */
+    static int firstInvalidByte(byte[] text, int end) {
+        int at = 0;
+        while (at + ASCII_STEP_BYTES <= end && Words.isAscii(text, at, at + ASCII_STEP_BYTES)) {
+            at += ASCII_STEP_BYTES;
         }
         CharsetDecoder decoder = UTF_8.newDecoder();
-        ByteBuffer bytes = ByteBuffer.wrap(text, ascii, end - ascii);
-        CharBuffer discarded = CharBuffer.allocate(1 << 10);
+        ByteBuffer bytes = ByteBuffer.wrap(text, 0, end);
+        CharBuffer discarded = CharBuffer.allocate(64);
         CoderResult result;
         do {
-            result = decoder.decode(bytes, discarded.clear(), true);
+            while (at + Long.BYTES <= end && Words.isAscii(Words.get(text, at))) {
+                at += Long.BYTES;
+            }
+            result = decoder.decode(bytes.position(at), discarded.clear(), true);
+            at = bytes.position();
         } while (result.isOverflow());
-        return bytes.position();
+        return at;
     }
 }

@@ -49,24 +49,27 @@ public final class RecordWriter {
                 : null;
     }
 
-    /** Adds a copy of the row that was last measured, and returns about the bytes of its record. */
-    public int add(byte[] text, ChunkBuffer rows) {
+    /** Adds a copy of the row that was last measured, which lies between two offsets, and returns about the bytes of its record. */
+    public int add(byte[] text, int from, int to, ChunkBuffer rows) {
+        int moved = rows.addText(text, from, to);
         if (kind == null) {
-            rows.addField(text, starts[key], starts[key] + keyBytes);
+            rows.addBounds(moved + starts[key], moved + starts[key] + keyBytes);
         } else {
             rows.addField(storedKey.array(), 0, keyBytes);
         }
         for (int cell : cells) {
-            rows.addField(text, starts[cell], starts[cell] + lengths[cell]);
+            // An empty value may be said to start anywhere before.
+            int start = moved + Math.max(from, starts[cell]);
+            rows.addBounds(start, start + lengths[cell]);
         }
         rows.endRow();
         return 2 + keyBytes + cells.length + contentBytes;
     }
 
     /** The same for a text that holds all of the chunk's rows. It isn't copied, unless keys have a stored form of their own. */
-    void addInPlace(byte[] text, ChunkBuffer rows) {
+    void addInPlace(byte[] text, int from, int to, ChunkBuffer rows) {
         if (kind != null) {
-            add(text, rows);
+            add(text, from, to, rows);
             return;
         }
         int[] bounds = rows.reserve(1 + cells.length);

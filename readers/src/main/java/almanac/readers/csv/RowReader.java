@@ -89,7 +89,7 @@ public final class RowReader implements RowSource {
 
     @Override
     public void addTo(ChunkBuffer rows) {
-        writer.addInPlace(text, rows);
+        writer.addInPlace(text, starts[0], scanner.position(), rows);
     }
 
     private void measure() {

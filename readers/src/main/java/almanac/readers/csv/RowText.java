@@ -100,19 +100,10 @@ public final class RowText {
         }
     }
 
-    public void append(long number) {
-        reserve(LONGEST_NUMBER_BYTES);
-        int at = size + LONGEST_NUMBER_BYTES;
-        long rest = number;
-        do {
-            text[--at] = (byte) ('0' + Math.abs(rest % 10));
-            rest /= 10;
-        } while (rest != 0);
-        if (number < 0) {
-            text[--at] = '-';
-        }
-        int length = size + LONGEST_NUMBER_BYTES - at;
-        System.arraycopy(text, at, text, size, length);
+    /** Appends a word's first bytes. */
+    public void appendAscii(long word, int length) {
+        reserve(length);
+        Words.set(text, size, word);
         size += length;
     }
 
@@ -130,7 +121,7 @@ public final class RowText {
 
     /** Returns about the bytes of its record. */
     public int addTo(ChunkBuffer rows) {
-        return writer.add(text, rows);
+        return writer.add(text, 0, size, rows);
     }
 
     private void emptyUpTo(int column) {

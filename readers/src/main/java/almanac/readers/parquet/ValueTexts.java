@@ -25,6 +25,8 @@ final class ValueTexts {
     private static final long NANOS = 1_000_000_000;
     private static final long DAY_SECONDS = 86_400;
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final long TRUE = 't' | 'r' << 8 | 'u' << 16 | 'e' << 24;
+    private static final long FALSE = 'f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32;
     private static final int MAX_DECIMAL_BYTES = 64;
     private static final int MAX_SCALE = 154;
 
@@ -83,24 +85,28 @@ final class ValueTexts {
 
     private static ValueText ofPhysical(SchemaElement field) {
         return switch (field.getType()) {
-            case BOOLEAN -> (values, row) -> row.append(Boolean.toString(values.readBoolean()));
-            case INT32 -> (values, row) -> row.append(values.readInteger());
-            case INT64 -> (values, row) -> row.append(values.readLong());
+            case BOOLEAN ->
+                (values, row) -> {
+                    boolean value = values.readBoolean();
+                    row.appendAscii(value ? TRUE : FALSE, value ? 4 : 5);
+                };
+            case INT32 -> (values, row) -> Digits.whole(row, values.readInteger());
+            case INT64 -> (values, row) -> Digits.whole(row, values.readLong());
             case FLOAT -> (values, row) -> row.append(real(Float.toString(values.readFloat())));
-            case DOUBLE -> (values, row) -> row.append(real(Double.toString(values.readDouble())));
+            case DOUBLE -> (values, row) -> appendDouble(row, values.readDouble());
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> AS_IT_IS;
             case INT96 ->
                 (values, row) -> {
                     ByteBuffer bytes = values.readBytes().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
                     long nanos = bytes.getLong();
-                    row.append(moment(bytes.getInt() - JULIAN_DAY_OF_EPOCH, nanos, NANOS, false));
+                    moment(row, bytes.getInt() - JULIAN_DAY_OF_EPOCH, nanos, NANOS, false);
                 };
         };
     }
 
     private static ValueText unsigned(SchemaElement field) {
         return field.getType() == Type.INT32
-                ? (values, row) -> row.append(Integer.toUnsignedLong(values.readInteger()))
+                ? (values, row) -> Digits.whole(row, Integer.toUnsignedLong(values.readInteger()))
                 : (values, row) -> row.append(Long.toUnsignedString(values.readLong()));
     }
 
@@ -110,20 +116,44 @@ final class ValueTexts {
         }
         if (field.getType() == Type.INT32 || field.getType() == Type.INT64) {
             ToLongFunction<ValuesReader> unscaled = whole(field);
-            return (values, row) -> row.append(
-                    BigDecimal.valueOf(unscaled.applyAsLong(values), scale).toPlainString());
+            return (values, row) -> appendDecimal(row, unscaled.applyAsLong(values), scale);
         }
         return (values, row) -> {
             byte[] bytes = values.readBytes().getBytes();
             if (bytes.length > MAX_DECIMAL_BYTES) {
                 throw FileRange.damaged("a decimal has over " + MAX_DECIMAL_BYTES + " bytes");
             }
-            row.append(new BigDecimal(new BigInteger(bytes), scale).toPlainString());
+            BigInteger unscaled = new BigInteger(bytes);
+            if (unscaled.bitLength() < Long.SIZE) {
+                appendDecimal(row, unscaled.longValue(), scale);
+            } else {
+                row.append(new BigDecimal(unscaled, scale).toPlainString());
+            }
         };
     }
 
+    static void appendDecimal(RowText row, long unscaled, int scale) {
+        if (scale <= Digits.MAX_SCALE && unscaled != Long.MIN_VALUE) {
+            Digits.decimal(row, unscaled, scale);
+        } else {
+            row.append(BigDecimal.valueOf(unscaled, scale).toPlainString());
+        }
+    }
+
+    /** No two numbers of up to 15 digits are the same double, so one that gives the value is its shortest form. */
+    static void appendDouble(RowText row, double value) {
+        double micros = Math.rint(value * MICROS);
+        if (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e9 && micros / MICROS == value) {
+            long size = Digits.afterSign(row, (long) micros);
+            Digits.padded(row, size / MICROS, 1);
+            Digits.fraction(row, (int) (size % MICROS), 6);
+        } else {
+            row.append(real(Double.toString(value)));
+        }
+    }
+
     /** From Java's shortest digits, with an exponent only below 0.0001 and from 10^16 on. */
-    private static String real(String java) {
+    static String real(String java) {
         int mark = java.indexOf('E');
         if (mark < 0) {
             return switch (java) {
@@ -139,60 +169,63 @@ final class ValueTexts {
             return value.setScale(Math.max(1, value.scale())).toPlainString();
         }
         String digits = java.substring(0, java.startsWith(".0E", mark - 2) ? mark - 2 : mark);
-        return padded(new StringBuilder(digits).append(exponent < 0 ? "e-" : "e+"), Math.abs(exponent), 2)
-                .toString();
+        return digits + (exponent < 0 ? "e-" : "e+") + (Math.abs(exponent) < 10 ? "0" : "") + Math.abs(exponent);
     }
 
     private static void date(ValuesReader values, RowText row) {
         int day = values.readInteger();
-        row.append(Math.abs(day) == Integer.MAX_VALUE ? infinity(day) : day(day).toString());
+        if (Math.abs(day) == Integer.MAX_VALUE) {
+            row.append(infinity(day));
+        } else {
+            day(row, day);
+        }
     }
 
     private static ValueText time(SchemaElement field, long perSecond, boolean isUtc) {
         ToLongFunction<ValuesReader> ticks = whole(field);
-        return (values, row) -> row.append(clock(new StringBuilder(), ticks.applyAsLong(values), perSecond, isUtc));
+        return (values, row) -> clock(row, ticks.applyAsLong(values), perSecond, isUtc);
     }
 
     private static ValueText timestamp(long perSecond, boolean isUtc) {
         long perDay = DAY_SECONDS * perSecond;
         return (values, row) -> {
             long ticks = values.readLong();
-            row.append(
-                    ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE
-                            ? infinity(ticks)
-                            : moment(Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay), perSecond, isUtc));
+            if (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) {
+                row.append(infinity(ticks));
+            } else {
+                moment(row, Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay), perSecond, isUtc);
+            }
         };
     }
 
-    private static String moment(long day, long ticks, long perSecond, boolean isUtc) {
-        return clock(day(day).append(' '), ticks, perSecond, isUtc);
+    static void moment(RowText row, long day, long ticks, long perSecond, boolean isUtc) {
+        day(row, day);
+        row.appendAscii(' ', 1);
+        clock(row, ticks, perSecond, isUtc);
     }
 
-    private static StringBuilder day(long epochDay) {
+    private static void day(RowText row, long epochDay) {
         LocalDate date = LocalDate.ofEpochDay(epochDay);
-        StringBuilder text = padded(new StringBuilder(36), date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
-        padded(text.append('-'), date.getMonthValue(), 2);
-        padded(text.append('-'), date.getDayOfMonth(), 2);
-        return text.append(date.getYear() > 0 ? "" : " (BC)");
-    }
-
-    static String clock(StringBuilder text, long ticks, long perSecond, boolean isUtc) {
-        long seconds = Math.abs(ticks / perSecond);
-        padded(text.append(ticks < 0 ? "-" : ""), seconds / 3600, 2);
-        padded(text.append(':'), seconds / 60 % 60, 2);
-        padded(text.append(':'), seconds % 60, 2);
-        if (ticks % perSecond != 0) {
-            padded(text.append('.'), Math.abs(ticks % perSecond) * (NANOS / perSecond), 9);
-            while (text.charAt(text.length() - 1) == '0') {
-                text.setLength(text.length() - 1);
-            }
+        Digits.padded(row, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
+        Digits.after('-', row, date.getMonthValue(), 2);
+        Digits.after('-', row, date.getDayOfMonth(), 2);
+        if (date.getYear() <= 0) {
+            row.append(" (BC)");
         }
-        return text.append(isUtc ? "+00" : "").toString();
     }
 
-    private static StringBuilder padded(StringBuilder text, long number, int digits) {
-        String plain = Long.toString(number);
-        return text.repeat('0', Math.max(0, digits - plain.length())).append(plain);
+    static void clock(RowText row, long ticks, long perSecond, boolean isUtc) {
+        var _ = Digits.afterSign(row, ticks);
+        long seconds = Math.abs(ticks / perSecond);
+        Digits.padded(row, seconds / 3600, 2);
+        Digits.after(':', row, seconds / 60 % 60, 2);
+        Digits.after(':', row, seconds % 60, 2);
+        if (ticks % perSecond != 0) {
+            Digits.fraction(row, (int) (Math.abs(ticks % perSecond) * (NANOS / perSecond)), 9);
+        }
+        if (isUtc) {
+            Digits.after('+', row, 0, 2);
+        }
     }
 
     private static String infinity(long sign) {

@@ -58,6 +58,7 @@ final class JsonRows implements RowSource {
     /** Null unless it has read the last row. It counts bytes and lines from its own start. */
     private @Nullable JsonParser parser;
 
+    private int plainStart;
     private int bytesBeforeParser;
     private int linesBeforeParser;
     private int rows;
@@ -69,7 +70,7 @@ final class JsonRows implements RowSource {
         this.length = length;
         names = places.names();
         row = new RowText(places);
-        plain = new PlainObjects(names, text, length, row);
+        plain = new PlainObjects(places, text, length);
         namedIn = new int[names.size()];
     }
 
@@ -116,23 +117,22 @@ final class JsonRows implements RowSource {
 
     @Override
     public void addTo(ChunkBuffer rows) {
-        row.addTo(rows);
+        if (parser == null) {
+            plain.addTo(rows, plainStart, position);
+        } else {
+            row.addTo(rows);
+        }
     }
 
     private boolean nextIfPlain() {
         int start = text[position] == '\r' && text[position + 1] == '\n' ? position + 1 : position;
         int lineBreaks = text[start] == '\n' ? 1 : 0;
-        try {
-            int end = plain.read(start + lineBreaks);
-            if (end == PlainObjects.OTHER) {
-                return false;
-            }
-            row.finish();
-            position = end;
-        } catch (CsvFault _) {
-            // The parser may find an earlier flaw in this row.
+        plainStart = start + lineBreaks;
+        int end = plain.read(plainStart);
+        if (end == PlainObjects.OTHER) {
             return false;
         }
+        position = end;
         linesBeforeRow += lineBreaks;
         if (parser != null) {
             parser.close();

@@ -1,0 +1,75 @@
+# Parsing and packing in fewer instructions
+
+A model measured and wrote this. It follows [the packed blocks](blocks.md) and [the intake](intake.md).
+
+**Problem.** Parsing and packing took a third of the main job's CPU time, and twice as much for host names, free text or 50 columns. The aim was to halve them. **That is missed:** see the table.
+
+`experiments/intake/Packs.java` times the product's classes. The figures are from one virtual core of an EPYC at 3.6 GHz, whose speed swung by half with its sibling's load. So old and new ran
+in turn in one process on one core, and the ratios are medians of such pairs. Old is 4eb30f6e.
+
+RESULTS
+
+## The roofline
+
+That core does 10 to 15 simple operations a nanosecond. By the compiled loops, a row of digits now takes roughly 300 instructions, so the count bounds it and memory doesn't.
+The 15 ns of [the earlier roofline](main-job.md) allow about 170. Java checks the bounds of every load whose offset comes from data, and has no gather, so each cell is touched by scalar code four times: to note
+its bounds, to take its column in hand, to load it, and to squeeze it or look it up. No loop has over a sixth of the time. In text, finding symbols has a third.
+
+## Each change
+
+| Change | Gain |
+|---|---|
+| Separators are marked for 32 KiB at a time, in a loop that stores whole words. Only then does the compiler make vector code of it | Parsing digits: 1.23 times |
+| A table by a line's first byte spares most lines the checks of their key | Together 1.5 to 1.65 times |
+| Quoted cells stay on the quick path, and their quotes' places are kept for undoing them | Parsing free text: 1.15 times, and with the places 1.35 to 1.5 |
+| A dictionary is a perfect hash, with one word for short cells | With the next two, packing 50 columns: 1.5 times. Not timed alone |
+| A wide batch and a column's table are read once in order before they are read at random | Taking columns in hand, with that reading, fell from 22% of the time to 12% |
+| A symbol takes one load, and four stretches of text stay in registers | Packing host names and free text: 1.4 times |
+
+The step that finds a symbol, alone, in ns:
+
+| | 3 stretches | 4 | 6 |
+|---|---|---|---|
+| A slot gives a code, which gives the word, the mask and the length | 4.2 | 4.1 | 5.0 |
+| The same in one array of bytes | 4.9 | 5.1 | 4.9 |
+| A slot gives the word, and the rest from a second array | 3.9 | 3.5 | 4.1 |
+| **The rest is in the 12 bits of the word that the slot vouches for** | 3.7 | **3.3** | 3.6 |
+
+The product's step has one load more than that, which saves 64 KiB for each column.
+
+## Wrong guesses
+
+- **More stretches hide more latency.** With six, the compiler kept the arrays in vector registers, and a step had eight moves more. Host names gained nothing.
+- **A sum is vectorised.** Java 25 leaves a bare sum or `or` scalar. Ours now mask their terms.
+- **Smaller batches suit wide rows.** At 24 and 48 KiB packing was slower than before, since each vector loop has a scalar start and end.
+- **A small table of slots stays in the cache.** It halved the symbols' share for 50 columns, and cost host names and free text most of their gain.
+- `-XX:-UseFPUForSpilling` showed nothing.
+- The perfect hash first gave the empty cell a hash of 0, which no multiplier moves. `CodersTest` found that.
+
+The Vector API was not tried. It is still incubating, and would run as plain objects on crowded machines, whose nodes have only the first compiler.
+
+## Each format by each way
+
+`experiments/intake/ways.py` makes a new table, on a small cluster that shares three cores with the sender. Each cell is the median of three in seconds, at 81e75a2e and then for 0.2.0, which had three pointer nodes to its one.
+The two ran one after the other and not in turn, and the first row also warmed the nodes. So only large differences count.
+
+| 4M rows | curl | `almanac upload` | The Java client |
+|---|---|---|---|
+| CSV | 1.1 / 1.5 | 3.4 / 6.1 | 1.3 / 1.7 |
+| gzip | 1.0 / 1.3 | 3.8 / 5.0 | 0.9 / 1.2 |
+| zstd | 0.7 / 0.9 | 3.8 / 5.5 | 0.8 / 0.9 |
+| Parquet | 1.3 / 1.9 | 2.8 / 3.6 | 1.1 / 1.5 |
+| JSON Lines | 0.9 / 1.3 | 2.8 / 4.4 | 1.3 / 1.6 |
+| 1,000 rows of any | 0.06 to 0.11 / 0.05 to 0.09 | 1.3 to 1.5 / 1.7 to 2.1 | 0.03 to 0.05 / 0.04 to 0.06 |
+
+The worst gap at these sizes is the command line's cold start. Java's cache of linked classes took a small upload from 1.36 s to 0.92, and an archive of classes to 0.95. Neither was built:
+the cache takes 6 s and 38 MB to make, in some folder of the user's, and closes a third of the gap.
+
+On the builder Parquet cost most, since typed values became strings first, and then JSON Lines.
+
+FORMATS
+
+## Left
+
+- A zstd file is unzipped by one thread, at 0.5 to 0.65 GB/s here. `zstd` writes one frame, whose blocks depend on each other. Several frames could go side by side, and don't yet.
+- Keys of several columns, of any case or of ranges are read a row at a time, as are cells with line breaks.
