@@ -43,6 +43,7 @@ The product's step has one load more than that, which saves 64 KiB for each colu
 - **A sum is vectorised.** Java 25 leaves a bare sum or `or` scalar. Ours now mask their terms.
 - **Smaller batches suit wide rows.** At 24 and 48 KiB packing was slower than before, since each vector loop has a scalar start and end.
 - **A small table of slots stays in the cache.** It halved the symbols' share for 50 columns, and cost host names and free text most of their gain.
+- **Packing rows while their text is in the cache would pay.** Chunks of 512 KiB took 35 and 33 ns, and those of 4 MiB 30 and 38. So it was not built.
 - `-XX:-UseFPUForSpilling` showed nothing.
 - The perfect hash first gave the empty cell a hash of 0, which no multiplier moves. `CodersTest` found that.
 
@@ -67,7 +68,10 @@ the cache takes 6 s and 38 MB to make, in some folder of the user's, and closes 
 
 On the builder Parquet cost most, since typed values became strings first, and then JSON Lines.
 
-FORMATS
+| Change | Reading a row, ns, in turn |
+|---|---|
+| Parquet's numbers and times are written straight into the row, eight digits at a time. Its rows had a long, a double and a string | 324 to 243; 1.2 times in pairs |
+| A JSON object is compared with the one before it between its values, and copied once | 86 to 64 |
 
 ## Left
 

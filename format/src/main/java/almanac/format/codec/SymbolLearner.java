@@ -14,8 +14,8 @@ import java.util.Set;
 
 /** Finds the {@link Symbols} of a sample. Each round packs it, and keeps the symbols and joined neighbours that cover most. */
 final class SymbolLearner {
-    private static final int ROUNDS = 6;
-    private static final int SAMPLE_BYTES = 32 << 10;
+    private static final int ROUNDS = 7;
+    private static final int SAMPLE_BYTES = 48 << 10;
     private static final int BYTES_PER_CELL = 512;
 
     /** The codes, and after them the bytes that had to be escaped. */
