@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares the packed rows that a builder sends with this node's copy of the previous file. See {@link FrameComparison}. Tasks only. */
 public final class ComparingHost {
     /** Parts at once. Each keeps one thread busy, beside the lookups. */
-    private static final int AT_ONCE = 4;
+    private static final int AT_ONCE = 6;
 
     private static final long KEPT_MILLIS = 30_000;
 
@@ -58,17 +58,19 @@ public final class ComparingHost {
     }
 
     /**
-     * As {@link Matched}, with the numbers as Roaring bitmaps.
+     * As {@link Matched}.
      *
      * @param baseVersion of the copy's file
      * @param fresh the offsets of those rows in the part
      * @param codec one in which the comparison would have been quicker, or else empty
      */
-    public record Compared(long baseVersion, int[] fresh, byte[] repeated, byte[] replaced, byte[] codec)
+    public record Compared(long baseVersion, int[] fresh, byte[] repeated, int[] strays, int[] replaced, byte[] codec)
             implements Weighed {
         @Override
         public long bytes() {
-            return (long) Integer.BYTES * fresh.length + repeated.length + replaced.length + codec.length;
+            return (long) Integer.BYTES * (fresh.length + strays.length + replaced.length)
+                    + repeated.length
+                    + codec.length;
         }
     }
 
@@ -153,7 +155,8 @@ public final class ComparingHost {
                 version,
                 numbers.kept(),
                 Repeats.encode(numbers.repeated()),
-                Repeats.encode(numbers.replaced()),
+                numbers.strays(),
+                numbers.replaced(),
                 better == null ? new byte[0] : Codecs.toBytes(better));
     }
 }

@@ -20,16 +20,19 @@ import almanac.format.keyed.Value;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.view.Overlay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -57,6 +60,7 @@ final class Difference {
     private final boolean knowsReplaced;
 
     private final Duplicates duplicates;
+    private final RowSet freshRows;
     private final RecordSorter fresh;
     private final long spareBytes;
 
@@ -83,7 +87,7 @@ final class Difference {
         changed.add(kept.getLongCardinality());
         this.duplicates = duplicates;
         this.fresh = sorterFor(rows.recordBytes());
-        SortedRows.addAll(node, rows, duplicates, fresh, spareBytes);
+        this.freshRows = rows;
     }
 
     /** About how many bytes of records are new, or else of the previous rows that aren't repeated. */
@@ -97,11 +101,28 @@ final class Difference {
      * @param isCountSure whether the previous file's count tells how many of its rows are gone
      */
     Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
-        Run inserts = runOf(fresh, objects, onSaved, this::compare);
-        long shared = repeated.getLongCardinality() + kept.getLongCardinality() + keptWithoutNumber.sum();
+        RecordSorter gone = sorterFor(bytesOf(previous.file(), previous.file().rows() - shared()) / 2);
+        // With the replaced rows known, those that are gone can be named while the new ones are sorted.
+        CompletableFuture<Long> early = knowsReplaced ? node.scheduler().spawn(() -> findGoneWithNumbers(gone)) : null;
+        Run inserts;
+        try {
+            SortedRows.addAll(node, freshRows, previous.hash(), duplicates, fresh, spareBytes);
+            inserts = runOf(fresh, objects, onSaved, knowsReplaced ? this::sift : this::compare);
+        } finally {
+            if (early != null) {
+                node.await(early.handle((_, _) -> true));
+            }
+        }
+        long shared = shared();
         long lacking = previous.file().rows() - shared;
-        RecordSorter gone = sorterFor(bytesOf(previous.file(), lacking) / 2);
-        findGone(isCountSure ? lacking : Long.MAX_VALUE, gone);
+        long found = early != null ? node.await(early) : isCountSure && lacking == 0 ? 0 : findGoneWithNumbers(gone);
+        // Rows without a number are searched only if the count shows that one of them is gone.
+        if (!isCountSure || found < lacking) {
+            int bits = Math.max(
+                    fresh.bits(),
+                    Slice.bitsFor(previous.file().layers(), node.sizes().sliceBytes()));
+            inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone));
+        }
         Run deletes = runOf(
                 gone,
                 objects,
@@ -118,6 +139,11 @@ final class Difference {
                 run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
     }
 
+    /** How many keys both files are known to have so far. */
+    private long shared() {
+        return repeated.getLongCardinality() + kept.getLongCardinality() + keptWithoutNumber.sum();
+    }
+
     private static long bytesOf(FileLayer file, long rows) {
         RowSet set = file.rowSet();
         return set.isEmpty() ? 0 : (long) ((double) rows / set.rows() * set.recordBytes());
@@ -130,21 +156,55 @@ final class Difference {
                         bytes, Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes())));
     }
 
+    /**
+     * For rows that were all compared as they arrived. Each has replaced a row that is counted already, or has no row with a number.
+     * So only an earlier difference can have it unchanged.
+     */
+    private void sift(Slice slice, RunBuffer out) {
+        List<Key> changedAgain = new ArrayList<>();
+        compute(() -> slice.split(fresh.bits()).forEach(part -> {
+            LongStream.Builder allHashes = LongStream.builder();
+            List<Records> rows = new ArrayList<>();
+            fresh.visit(part, duplicates::choose, (hash, at) -> {
+                allHashes.add(hash);
+                rows.add(at);
+            });
+            long[] hashes = allHashes.build().toArray();
+            Value[] earlier = Overlay.newest(
+                    previous.layers(), hashes, index -> rows.get(index).key());
+            for (int index = 0; index < hashes.length; index++) {
+                Records row = rows.get(index);
+                byte[] before = earlier[index] == null ? null : earlier[index].cellsOver(null);
+                if (before != null && Arrays.equals(before, row.value())) {
+                    keptWithoutNumber.increment();
+                    continue;
+                }
+                out.addChanged(hashes[index], row);
+                if (before != null) {
+                    changedAgain.add(new Key(hashes[index], row.key()));
+                }
+            }
+        }));
+        previous.lookUp(changedAgain, (_, _, number) -> {
+            if (number < 0) {
+                keptWithoutNumber.increment();
+                changed.increment();
+            }
+        });
+    }
+
+    /** For any other rows. It looks each up. */
     private void compare(Slice slice, RunBuffer out) {
         IntStream.Builder keptRows = IntStream.builder();
         for (Slice part : slice.split(fresh.bits())) {
             List<Key> keys = new ArrayList<>();
             List<byte[]> cells = new ArrayList<>();
-            int[] unsure = previous.local().compute(() -> {
-                fresh.visit(part, duplicates::choose, (hash, at) -> {
-                    keys.add(new Key(hash, at.key()));
-                    cells.add(at.value());
-                });
-                return unsureAmong(keys);
-            });
+            compute(() -> fresh.visit(part, duplicates::choose, (hash, at) -> {
+                keys.add(new Key(hash, at.key()));
+                cells.add(at.value());
+            }));
             boolean[] isUnchanged = new boolean[keys.size()];
-            previous.lookUp(Arrays.stream(unsure).mapToObj(keys::get).toList(), (position, before, number) -> {
-                int index = unsure[position];
+            previous.lookUp(keys, (index, before, number) -> {
                 isUnchanged[index] = Arrays.equals(cells.get(index), before);
                 if (before != null) {
                     keep(keys.get(index), number, isUnchanged[index], keptRows);
@@ -169,20 +229,10 @@ final class Difference {
         });
     }
 
-    /** The positions of the keys to look up. Any other is new, or has replaced a row with a number. */
-    private int[] unsureAmong(List<Key> keys) {
-        Value[] differences = knowsReplaced ? previous.differencesOf(keys) : null;
-        return IntStream.range(0, keys.size())
-                .filter(index -> differences == null || differences[index] != null)
-                .toArray();
-    }
-
     /** Counts a key that is among the new rows, and in the previous file too. */
     private void keep(Key key, long number, boolean isUnchanged, IntStream.Builder keptRows) {
         if (number < 0) {
             keptWithoutNumber.increment();
-        } else if (knowsReplaced) {
-            return;
         } else if (!repeated.contains((int) number)) {
             keptRows.add((int) number);
         } else if (!isUnchanged && !repeats.isMerged(number)) {
@@ -191,28 +241,24 @@ final class Difference {
         changed.add(isUnchanged ? 0 : 1);
     }
 
-    /** Adds the keys of the previous file that the upload lacks, of which there are at most so many. A key may come several times. */
-    private void findGone(long count, RecordSorter gone) {
-        FileLayer file = previous.file();
+    /** Adds the keys of the previous row files that the upload lacks, and returns how many. */
+    private long findGoneWithNumbers(RecordSorter gone) {
         LongAdder found = new LongAdder();
         inParallel(
-                count == 0 ? 0 : file.rowSet().files().size(),
-                number -> goneFromRowFile(number, keys -> add(keys, gone, found)));
-        // Rows without a number are searched only if the count shows that one of them is gone.
-        if (found.sum() < count) {
-            int bits = Math.max(
-                    fresh.bits(), Slice.bitsFor(file.layers(), node.sizes().sliceBytes()));
-            inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone, found));
-        }
+                previous.file().rowSet().files().size(),
+                number -> goneFromRowFile(number, keys -> {
+                    add(keys, gone);
+                    found.add(keys.size());
+                }));
+        return found.sum();
     }
 
-    private void add(List<Key> keys, RecordSorter gone, LongAdder found) {
+    private void add(List<Key> keys, RecordSorter gone) {
         compute(() -> {
             Encoder records = new Encoder();
             keys.forEach(key -> Records.write(key.bytes(), NO_CELLS, records));
             gone.addAll(Records.of(records));
         });
-        found.add(keys.size());
     }
 
     private void goneFromRowFile(int number, Consumer<List<Key>> gone) {

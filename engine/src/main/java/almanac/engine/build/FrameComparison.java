@@ -7,6 +7,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Hedged;
 import almanac.format.cells.KeyHash;
+import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.Learner;
 import almanac.format.codec.Stripes;
@@ -18,11 +19,13 @@ import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import almanac.format.snapshot.Table;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +51,10 @@ final class FrameComparison {
     private final RowSet previous;
     private final long previousRows;
     private final KeyHash hash;
-    private byte[] codec = new byte[0];
+
+    /** The previous file's codecs that holders have told of, by their bytes. */
+    private final Map<ByteBuffer, Codec> borrowed = new HashMap<>();
+
     private volatile @Nullable Packing likePrevious;
 
     FrameComparison(Node node, TableName name, Table table) {
@@ -92,11 +98,16 @@ final class FrameComparison {
             node.catalog().sync();
         }
         byte[] better = replies.getFirst().codec();
-        if (better.length > 0 && !Arrays.equals(better, codec)) {
-            codec = better;
-            likePrevious = node.compute(() -> new Packing(hash, Learner.fixedOn(Codecs.fromBytes(better))));
+        if (better.length > 0) {
+            Codec codec = borrowed.computeIfAbsent(ByteBuffer.wrap(better), _ -> Codecs.fromBytes(better));
+            likePrevious = new Packing(hash, Learner.fixedOn(codec));
         }
         return node.compute(() -> joined(frame, parts, replies, packing));
+    }
+
+    /** A codec holds common values of its file. So such a frame must not be stored, or they would outlast a purge. */
+    boolean hasBorrowedCodec(PackedFrame frame) {
+        return borrowed.containsValue(frame.frame().codec());
     }
 
     private List<Share> shares() {
@@ -141,16 +152,19 @@ final class FrameComparison {
     private static Matched joined(PackedFrame frame, List<FramePart> parts, List<Compared> replies, Packing packing) {
         RoaringBitmap repeated = RoaringBitmap.or(
                 replies.stream().map(reply -> Repeats.decode(reply.repeated())).iterator());
-        RoaringBitmap replaced = RoaringBitmap.or(
-                replies.stream().map(reply -> Repeats.decode(reply.replaced())).iterator());
-        if (repeated.isEmpty()) {
-            return new Matched(new RowFile.Frames(List.of(frame)), repeated, replaced);
+        List<int[]> strays = replies.stream()
+                .map(Compared::strays)
+                .filter(rows -> rows.length > 0)
+                .toList();
+        List<int[]> replaced = replies.stream().map(Compared::replaced).toList();
+        if (repeated.isEmpty() && strays.isEmpty()) {
+            return new Matched(new RowFile.Frames(List.of(frame)), repeated, strays, replaced);
         }
         RowPacker fresh = packing.packer();
         for (int part = 0; part < parts.size(); part++) {
             parts.get(part)
                     .addTo(fresh, frame.frame().codec(), replies.get(part).fresh());
         }
-        return new Matched(fresh.take(), repeated, replaced);
+        return new Matched(fresh.take(), repeated, strays, replaced);
     }
 }

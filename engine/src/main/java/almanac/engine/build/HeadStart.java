@@ -59,13 +59,14 @@ public final class HeadStart implements AutoCloseable {
         Table table = node.table(upload.table());
         boolean areMany = Run.bytes(table.snapshot().edits())
                 > (long) FEW_SLICES * node.sizes().sliceBytes();
-        if (areMany ? !isComparing : rows < PRACTISED_FROM_ROWS) {
+        boolean rehearses = areMany && isComparing;
+        if (!rehearses && rows < PRACTISED_FROM_ROWS) {
             return;
         }
         mayBegin = false;
         ObjectWriter objects = ObjectWriter.atRandom(node, upload.id())
                 .labelled(new Label(upload.table(), node.catalog().revision()));
-        if (areMany) {
+        if (rehearses) {
             rehearse(table, objects);
         } else {
             practise(table, objects);
@@ -93,7 +94,7 @@ public final class HeadStart implements AutoCloseable {
         node.scheduler()
                 .start(
                         "practise a rebase",
-                        () -> Tasks.attempt("practise a rebase", () -> rebaser.rehearse(table, nothing(table))));
+                        () -> Tasks.attempt("practise a rebase", () -> rebaser.practise(table, nothing(table))));
     }
 
     private static Replacement sameAs(Table table) {

@@ -49,6 +49,7 @@ public final class Likeness {
     private final PreviousFile previous;
     private volatile Stage stage;
     private @Nullable CompletableFuture<Boolean> deciding;
+    private @Nullable FrameComparison comparison;
     private int samples;
     private long comparedSet;
     private long freshBytes;
@@ -87,9 +88,11 @@ public final class Likeness {
             decide(chunk, schema);
         }
         if (stage instanceof Comparing comparing && chunk.rows() > 0) {
-            return node.scheduler().spawn(() -> counted(compare(chunk, comparing.holders(), packing)));
+            return node.scheduler().spawn(() -> toKeep(compare(chunk, comparing.holders(), packing), packing));
         }
-        return CompletableFuture.completedFuture(counted(Matched.notCompared(chunk)));
+        return hasBorrowedCodec(chunk)
+                ? node.scheduler().spawn(() -> toKeep(Matched.notCompared(chunk), packing))
+                : CompletableFuture.completedFuture(toKeep(Matched.notCompared(chunk), packing));
     }
 
     boolean hasSameColumns(Table table, Schema schema) {
@@ -157,9 +160,13 @@ public final class Likeness {
         return pieces.size() == 1 ? pieces.getFirst() : Matched.joined(pieces);
     }
 
-    private Matched counted(Matched chunk) {
+    private Matched toKeep(Matched chunk, Packing packing) {
         freshBytes += chunk.fresh().recordBytes();
-        return chunk;
+        return hasBorrowedCodec(chunk.fresh()) ? node.compute(() -> chunk.packedAnew(packing)) : chunk;
+    }
+
+    private boolean hasBorrowedCodec(RowFile.Frames rows) {
+        return comparison != null && rows.frames().stream().anyMatch(comparison::hasBorrowedCodec);
     }
 
     private boolean begin(Table table) {
@@ -167,7 +174,8 @@ public final class Likeness {
             stop();
         } else if (stage instanceof Sampling) {
             comparedSet = table.base().file().rowSet().id();
-            stage = new Comparing(new FrameComparison(node, upload.table(), table), table.schema());
+            comparison = new FrameComparison(node, upload.table(), table);
+            stage = new Comparing(comparison, table.schema());
             // Builders that only take parts won't build the difference.
             if (upload.progress().builder().equals(node.id())) {
                 previous.openAhead(table);

@@ -11,12 +11,18 @@ final class MatchedNumbers implements RowMatcher.Matches {
     /** Each is its first row above its length. They are quicker to add in order. */
     private final LongStream.Builder stretches = LongStream.builder();
 
+    private final IntStream.Builder strays = IntStream.builder();
     private final IntStream.Builder replaced = IntStream.builder();
     private final IntStream.Builder kept = IntStream.builder();
 
     @Override
     public void add(long first, long end) {
         stretches.add(first << (Integer.SIZE - 1) | (end - first));
+    }
+
+    @Override
+    public void addStray(long row) {
+        strays.add((int) row);
     }
 
     @Override
@@ -48,8 +54,12 @@ final class MatchedNumbers implements RowMatcher.Matches {
         return rows;
     }
 
-    RoaringBitmap replaced() {
-        return RoaringBitmap.bitmapOfUnordered(replaced.build().toArray());
+    int[] strays() {
+        return strays.build().toArray();
+    }
+
+    int[] replaced() {
+        return replaced.build().toArray();
     }
 
     int[] kept() {

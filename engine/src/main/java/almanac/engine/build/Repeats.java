@@ -6,6 +6,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Scheduler;
 import almanac.engine.protocol.Received;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.Nearby;
@@ -36,6 +37,8 @@ public final class Repeats {
 
     private final RoaringBitmap rows = new RoaringBitmap();
     private final RoaringBitmap replaced = new RoaringBitmap();
+    private final ScatteredRows moreRows = new ScatteredRows(rows);
+    private final ScatteredRows moreReplaced = new ScatteredRows(replaced);
     private boolean isAllCompared = true;
 
     /** The repeated rows that later merges have named. */
@@ -59,7 +62,7 @@ public final class Repeats {
                         "The table's files were rewritten while the upload was open. Start a new one.");
             }
             Repeats into = file[0] == 1 ? asSent : all;
-            into.rows.or(decode(in.bytes()));
+            into.rows.or(node.compute(() -> decode(in.bytes())));
             into.replaced.or(decode(in.bytes()));
             all.isAllCompared &= in.flag();
         });
@@ -72,13 +75,20 @@ public final class Repeats {
         return all;
     }
 
-    public void add(Matched chunk) {
+    public void add(Scheduler scheduler, Matched chunk) {
         RoaringBitmap repeated = chunk.repeated();
         if (repeated != null) {
             rows.or(repeated);
-            replaced.or(chunk.replaced());
+            moreRows.add(scheduler, chunk.strays());
+            moreReplaced.add(scheduler, chunk.replaced());
         }
         isAllCompared &= repeated != null || chunk.fresh().rows() == 0;
+    }
+
+    /** Follows the last {@link #add}. */
+    public void finish(Scheduler scheduler) {
+        moreRows.finish(scheduler);
+        moreReplaced.finish(scheduler);
     }
 
     /**

@@ -16,6 +16,7 @@ import almanac.format.keyed.RecordSorter;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
+import almanac.format.rows.PackedFrame;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileLayer;
@@ -101,22 +102,39 @@ final class SortedRows {
     private RecordSorter sort(RowSet rows, long spareBytes) {
         int sliceBytes = Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes());
         RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(rows.recordBytes(), sliceBytes));
-        addAll(node, rows, duplicates, sorter, spareBytes);
+        addAll(node, rows, hash, duplicates, sorter, spareBytes);
         return sorter;
     }
 
     /** Within {@link Workspace#sorting}, which gives {@code spareBytes}. */
-    static void addAll(Node node, RowSet rows, Duplicates duplicates, RecordSorter sorter, long spareBytes) {
+    static void addAll(
+            Node node, RowSet rows, KeyHash hash, Duplicates duplicates, RecordSorter sorter, long spareBytes) {
         int longest = rows.files().stream().mapToInt(FileRef::length).max().orElse(0);
         // Their order counts only where duplicates are allowed.
-        int atOnce = duplicates == Duplicates.REFUSE ? Workspace.atOnce(spareBytes, longest, READS_AT_ONCE) : 1;
+        int atOnce = duplicates == Duplicates.REFUSE ? Workspace.atOnce(spareBytes, 2L * longest, READS_AT_ONCE) : 1;
         Tasks.forEach(node.scheduler(), rows.files().size(), atOnce, index -> {
             FileRef file = rows.files().get(index);
             byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
-            node.compute(() -> {
-                RowFile.read(file, packed, sorter::addAll);
-                return true;
-            });
+            if (atOnce == 1 || file.recordBytes() <= node.sizes().sliceBytes()) {
+                node.compute(() -> {
+                    RowFile.read(file, packed, sorter::addAll);
+                    return true;
+                });
+                return;
+            }
+            List<PackedFrame> frames =
+                    node.compute(() -> RowFile.unseal(file, packed, hash)).frames();
+            int shares = Math.min(
+                    frames.size(), Math.ceilDiv(READS_AT_ONCE, rows.files().size()));
+            Tasks.forEach(
+                    node.scheduler(),
+                    shares,
+                    shares,
+                    share -> node.compute(() -> {
+                        frames.subList(frames.size() * share / shares, frames.size() * (share + 1) / shares)
+                                .forEach(frame -> frame.read(sorter::addAll));
+                        return true;
+                    }));
         });
     }
 

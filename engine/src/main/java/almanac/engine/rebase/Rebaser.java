@@ -44,6 +44,8 @@ public final class Rebaser {
     /** Up to so many slices of edits, a round of one partition is done here sooner than by a holder. */
     private static final int FEW_SLICES = 2;
 
+    private static final long PRACTISED_KEYS = 1_000_000;
+
     private static final long HOST_MILLIS = 30_000;
 
     /** Edits wait for the committer. */
@@ -66,6 +68,7 @@ public final class Rebaser {
     private final long packBytes;
     private long holdsUntilMillis = Long.MAX_VALUE;
     private boolean isStopped;
+    private boolean isPractice;
 
     /** A builder's, which saves its output a partition at a time. */
     public Rebaser(Node node, TableName name, Replacement replacement, Supplier<ObjectWriter> objects) {
@@ -111,6 +114,12 @@ public final class Rebaser {
     public Rehearsal rehearse(Table table, Rebased nothing) {
         Rebased rebased = round(table, nothing);
         return new Rehearsal(table, rebased, holdsUntilMillis);
+    }
+
+    /** The start of a first round, with one partition at a time on each holder. It fails once its code has had time to get warm. */
+    public void practise(Table table, Rebased nothing) {
+        isPractice = true;
+        round(table, nothing);
     }
 
     /** The rehearsal as of a table that merges may have changed since. */
@@ -308,7 +317,8 @@ public final class Rebaser {
                         .filter(node.members()::isLive)
                         .toList();
                 // One more than a holder works on, so that it doesn't idle while a reply travels.
-                Collections.nCopies(RebaseHost.AT_ONCE + 1, live).forEach(hosts::addAll);
+                Collections.nCopies(isPractice ? 1 : RebaseHost.AT_ONCE + 1, live)
+                        .forEach(hosts::addAll);
             }
         }
 
@@ -363,7 +373,7 @@ public final class Rebaser {
         }
 
         private Round.Met meet(int partition) {
-            if (isStopped) {
+            if (isStopped || (isPractice && keys >= PRACTISED_KEYS)) {
                 throw ErrorCode.UNAVAILABLE.because("The upload no longer needs this round.");
             }
             for (String host = hostFor(partition); host != null; host = hostFor(partition)) {

@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileLayout;
@@ -39,6 +40,8 @@ public final class SliceReader {
 
     /** So many keys go to all layers at once, when edits wait for them. */
     private static final int FEW_KEYS = 64;
+
+    private static final int PIECES_AT_ONCE = 16;
 
     /** Some keys, and a value for each. */
     public record Walked(KeyBatch keys, Values values) {}
@@ -122,9 +125,8 @@ public final class SliceReader {
     /** Reads what a layer needs of the store, beside the other layers. What it completes with adds the layer's values. */
     private CompletableFuture<Consumer<Values>> search(Layer layer, Slice slice, KeyBatch keys, IntConsumer meter) {
         return scheduler.spawn(() -> {
-            Values stored = new Values();
+            List<Piece> inStore = new ArrayList<>();
             List<Consumer<Values>> searches = new ArrayList<>();
-            searches.add(values -> values.addAll(stored));
             int from = 0;
             for (Slice part : slice.split(Slice.bitsFor(List.of(layer), sliceBytes))) {
                 Piece piece = new Piece(layer, part, keys, from, keys.endOf(part, from));
@@ -134,9 +136,7 @@ public final class SliceReader {
                 }
                 KeyedFile whole = inMemory(piece.file());
                 if (whole == null) {
-                    int before = stored.bytes();
-                    findStored(piece, stored);
-                    meter.accept(stored.bytes() - before);
+                    inStore.add(piece);
                 } else {
                     searches.add(values -> {
                         int before = values.bytes();
@@ -145,8 +145,24 @@ public final class SliceReader {
                     });
                 }
             }
+            int shares = Math.min(inStore.size(), areFew(keys, layer) ? PIECES_AT_ONCE : 1);
+            Tasks.forEach(scheduler, shares, PIECES_AT_ONCE, share -> {
+                Values stored = new Values();
+                searches.add(values -> values.addAll(stored));
+                for (int piece = share; piece < inStore.size(); piece += shares) {
+                    int before = stored.bytes();
+                    findStored(inStore.get(piece), stored);
+                    meter.accept(stored.bytes() - before);
+                }
+            });
             return values -> searches.forEach(each -> each.accept(values));
         });
+    }
+
+    /** Whether their search is a matter of round trips, and not of bytes. */
+    private boolean areFew(KeyBatch keys, Layer layer) {
+        return keys.count() <= PIECES_AT_ONCE * FEW_KEYS
+                && layer.files().bytes() / Math.max(1, layer.files().rows()) * keys.count() <= sliceBytes;
     }
 
     private @Nullable KeyedFile inMemory(FileRef file) {

@@ -1,7 +1,7 @@
 package almanac.engine.upload;
 
 import almanac.engine.build.Arrivals;
-import almanac.engine.build.ChunkQueue;
+import almanac.engine.build.ComparedChunks;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.Likeness;
 import almanac.engine.build.Matched;
@@ -92,8 +92,8 @@ final class Receiver {
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
         try (RowFileWriter files = writer()) {
-            ChunkQueue compared = new ChunkQueue(node.scheduler(), outbox, matched -> {
-                repeats.add(matched);
+            ComparedChunks compared = new ComparedChunks(node.scheduler(), outbox, matched -> {
+                repeats.add(node.scheduler(), matched);
                 roomBytes[0] -= matched.fresh().recordBytes();
                 if (roomBytes[0] < 0) {
                     throw quotas.noRoom(upload.table());
@@ -114,6 +114,7 @@ final class Receiver {
                 headStart.carryOn(likeness.isComparing(), rows);
             }
             compared.finish();
+            repeats.finish(node.scheduler());
             List<FileRef> saved = files.finish();
             arrivals.hold(outbox, saved);
             FileRef repeated = repeats.isEmpty() ? null : node.compute(() -> repeats.toFile(likeness.comparedSet()));

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Pointer;
@@ -10,8 +11,10 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limit;
+import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
+import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.upload.LastFiles;
 import almanac.format.keyed.FileRef;
@@ -128,6 +131,42 @@ class DifferencesTest {
             assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
             scene.settle();
         });
+    }
+
+    /** Rows are compared in the previous file's codec, and only a file of a megabyte gets one with a dictionary. */
+    @Test
+    void fileThatIsStoredWholeKeepsNoValueOfThePreviousOne() {
+        Scene.withSizes(new Settings.Sizes(1000, 1000, 1 << 18, 1 << 20, 1 << 18, 1 << 19, 1 << 20, 20), 200, scene -> {
+            scene.auditor.stop();
+            String wide = VALUE.repeat(2);
+            send(
+                    scene,
+                    false,
+                    IntStream.range(0, 30_000)
+                            .mapToObj(row -> "k" + row + "," + (row % 3 == 0 ? "Secret-Value" : wide))
+                            .toList());
+            scene.outside.sleep(200);
+            assertThat(storedText(scene).contains("Secret-Value")).isTrue();
+
+            send(
+                    scene,
+                    false,
+                    IntStream.range(0, 30_000)
+                            .filter(row -> row % 3 > 0)
+                            .mapToObj(row -> "k" + row + "," + (row < 22_000 ? wide : wide + "y"))
+                            .toList());
+
+            assertThat(layer(scene).differences()).isEmpty();
+            assertThat(storedText(scene).contains("Secret-Value")).isFalse();
+        });
+    }
+
+    private static String storedText(Scene scene) {
+        List<FileRef> files = layer(scene).files();
+        return scene.call(engine -> files.stream()
+                .map(file -> engine.node().await(engine.node().files().readOnce(file, ObjectStore.Lane.BULK)))
+                .map(bytes -> new String(bytes, ISO_8859_1))
+                .collect(Collectors.joining()));
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * their own.
  */
 public final class RecordSorter {
-    /** Takes one record of each key, in key order. */
+    /** Takes one record of each key, in key order. It may keep them. */
     public interface Visitor {
         void visit(long hash, Records at);
     }

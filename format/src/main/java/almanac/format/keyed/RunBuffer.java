@@ -25,6 +25,11 @@ public final class RunBuffer {
         newest = value.kind().isOfFile() ? newest : Math.max(newest, EntryBytes.versionAt(value.bytes(), 0));
     }
 
+    /** Adds a row of a difference that was changed or added. */
+    public void addChanged(long hash, Records row) {
+        inserts.add(hash, row);
+    }
+
     /** For a value that starts as an {@link Entry} does. */
     public void add(KeyBatch keys, int index, ValueAt value) {
         bufferFor(value.kind()).add(keys, index, value);

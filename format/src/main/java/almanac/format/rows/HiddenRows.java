@@ -76,6 +76,10 @@ public final class HiddenRows {
         return end;
     }
 
+    long wordOf(long position) {
+        return bits.getPlain((int) ((position >>> shift) / Long.SIZE));
+    }
+
     private void markStripe(IndexedRows rows, List<OpenLayer> differences, int number) {
         Stripe stripe = stripes[number];
         Slice slice = new Slice(Stripes.BITS, number);

@@ -100,6 +100,14 @@ public final class RowSearch {
         cursor.set(rows.frame(frame), rows.firstPosition(frame), number(), offset, nextOffset);
     }
 
+    /** Of the first row that may be that expected key's, or else 0. */
+    long positionOfExpected(int key) {
+        return frames[key] == NONE
+                ? 0
+                : rows.firstPosition(frames[key])
+                        + offsets[key] / rows.frame(frames[key]).frame().unit();
+    }
+
     /** Gives the position of each of the first so many hashes' rows, and of a few other rows. It reads only the index. */
     void candidates(long[] hashes, int count, LongConsumer positions) {
         loadLines(hashes, 0, count);

@@ -30,6 +30,10 @@ public final class StripeCursor {
     /** Rows that start before it are sure to be held whole. */
     private int endOffset;
 
+    /** Stored only so that the compiler keeps the loads. */
+    @SuppressWarnings("unused")
+    private long loaded;
+
     public StripeCursor(HiddenRows hidden) {
         this.hidden = hidden;
     }
@@ -38,6 +42,13 @@ public final class StripeCursor {
     public void enter(int nextStripe) {
         stripe = nextStripe;
         in = null;
+    }
+
+    /** Gets ready to be set on the rows of so many keys that a search expects, so that the cache misses overlap. */
+    public void expect(RowSearch search, int keys) {
+        for (int key = 0; key < keys; key++) {
+            loaded += hidden.wordOf(search.positionOfExpected(key));
+        }
     }
 
     /** Of the row that it is on, or null if there is none. */

@@ -40,6 +40,11 @@ public final class RowMatcher {
         /** The new file repeats the rows between these numbers. */
         void add(long first, long end);
 
+        /** The same for one row that is unlikely to be beside another of these. */
+        default void addStray(long row) {
+            add(row, row + 1);
+        }
+
         /** The new file has that row's key with other cells. */
         void replace(long row);
 
@@ -139,6 +144,7 @@ public final class RowMatcher {
     private int matchStrays(int at, int to) {
         keys.read(codec, /* isEven= */ false, part.rows(), at, to);
         search.expect(keys.hashes(), 0, keys.count());
+        cursor.expect(search, keys.count());
         for (int row = 0; row < keys.count(); row++, at += codec.rowBytes(part.rows(), at)) {
             long next = cursor.number() + 1;
             sent.unpack(codec, part.rows(), at);
@@ -200,7 +206,9 @@ public final class RowMatcher {
     }
 
     private void tell(int at, long number, boolean isRepeat) {
-        if (isRepeat) {
+        if (isRepeat && strays > MOST_STRAYS) {
+            matches.addStray(number);
+        } else if (isRepeat) {
             repeat(number, number + 1);
         } else {
             matches.replace(number);

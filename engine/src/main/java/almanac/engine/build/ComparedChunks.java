@@ -7,16 +7,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The chunks of one file or part that are being compared, in order. They count in the {@link Outbox} meanwhile. Tasks only. */
-public final class ChunkQueue {
+public final class ComparedChunks {
     /** Enough that the holders don't idle while chunks and replies travel. */
-    private static final int AT_ONCE = 12;
+    private static final int AT_ONCE = 32;
 
     private final Scheduler scheduler;
     private final Outbox outbox;
     private final Consumer<Matched> taker;
     private final Deque<CompletableFuture<Matched>> chunks = new ArrayDeque<>();
 
-    public ChunkQueue(Scheduler scheduler, Outbox outbox, Consumer<Matched> taker) {
+    public ComparedChunks(Scheduler scheduler, Outbox outbox, Consumer<Matched> taker) {
         this.scheduler = scheduler;
         this.outbox = outbox;
         this.taker = taker;
