@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Hashing keys while rows arrive](index-while-rows-arrive.md)
 - [Copies that answer from packed blocks](blocks.md)
 - [Tracing the main job](main-job.md)
+- [The main job: fewer hand-offs, and a cheaper index](main-job-cpu.md)
 - [Shards: the file's side](shards.md)
 - [Shards: lookups, and the rule of `auto`](shard-lookups.md)
 - [Making a table's past cheap](aged-tables.md)

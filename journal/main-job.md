@@ -82,6 +82,8 @@ The nightly file's sender waits while the builder fetches and indexes the previo
 
 ## Left
 
+[The next round](main-job-cpu.md) took these up.
+
 1. Index while rows arrive, in a layout that is guessed from the body's length and rounded. Only sealing and shipping would follow the last byte: about 1 s less.
 2. Several connections, since one under BBR stays near 1.5 GB/s.
 3. Parsing and packing in vector code. They are a third of the job's CPU time, and the lookups' tail follows the cores in use.
