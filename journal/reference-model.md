@@ -71,4 +71,5 @@ These first had only scripts and twins. `FeedHistoriesTest` now draws them too, 
 Of the first 200 seeds, one failed: a committer that had not yet seen the table answered a new column with 500. `LaggingMirrorTest` has the script, which fails without the fix.
 The model knows neither typed rules nor rules under a rename. `RulesTest` has those.
 
-The auditor allowed ten runs beyond the 48 at which writes wait, and one story of 110 had eleven open uploads. It now counts the uploads that were open, allows a run for each, and no edit.
+The auditor allowed ten runs beyond the 48 at which writes wait, and one story of 110 had eleven open uploads. It now allows a run for each upload that was open, and two for each committer.
+I first allowed no edit at all, and a fresh seed showed a batch that had been taken just before another committer passed the limit.

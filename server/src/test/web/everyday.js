@@ -283,9 +283,9 @@ export function everyday() {
   });
 
   it("passes the limit on removals of a table that may shrink", async () => {
-    await openTable("key,value\na,1\nb,2\n");
+    await cluster.call("POST", `${table}/replace`, "key,value\na,1\n");
     await cluster.call("PATCH", table, { allow_shrink: true, max_removed_percent: 10 });
-    await page.reload();
+    await openTable("key,value\na,1\nb,2\n");
     await dropFile("few.csv", "key,value\na,1\n");
     await button("The file is whole").click();
     await button(`Replace ${name}`).click();

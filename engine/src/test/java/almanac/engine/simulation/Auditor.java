@@ -80,7 +80,7 @@ final class Auditor {
     /** The revision of each table's last purge. */
     private final Map<String, Long> purges = new HashMap<>();
 
-    private final Map<TableName, Long> spareRuns = new HashMap<>();
+    private final Map<TableName, Long> mostRuns = new HashMap<>();
     private final MergedRuns mergedRuns;
     private boolean stopped;
 
@@ -283,28 +283,22 @@ final class Auditor {
         }
     }
 
-    /** Past the limit no edit commits, and only drops and the ends of the uploads that were open may add a run. */
+    /** Past the limit only drops add runs, and the ends of the uploads that were open, and the two batches that each committer may have in hand. */
     private void checkRuns(Ledger ledger, Table before, Table table) {
         if (runsOf(before) <= MAX_RUNS) {
-            spareRuns.put(
+            long open = cluster.pointers.names(Upload.FAMILY).stream()
+                    .filter(id ->
+                            cluster.pointers.get(Upload.FAMILY, id).table().equals(ledger.name))
+                    .count();
+            mostRuns.put(
                     ledger.name,
-                    cluster.pointers.names(Upload.FAMILY).stream()
-                            .filter(id -> cluster.pointers
-                                    .get(Upload.FAMILY, id)
-                                    .table()
-                                    .equals(ledger.name))
-                            .count());
-            return;
+                    MAX_RUNS + 1 + open + 2L * cluster.with(Role.COMMIT).size());
+        } else if (before.exists() && !table.exists()) {
+            mostRuns.merge(ledger.name, 1L, Long::sum);
         }
-        assertThat(table.version() > before.version()
-                        && table.snapshot().commit().kind() == Commit.Kind.EDIT)
-                .as("an edit commits over %d runs", runsOf(before))
-                .isFalse();
-        if (before.exists() == table.exists() && runsOf(table) > runsOf(before)) {
-            assertThat(spareRuns.merge(ledger.name, -1L, Long::sum))
-                    .as("the uploads that were open beside %d runs, less those that have ended", runsOf(table))
-                    .isNotNegative();
-        }
+        assertThat((long) runsOf(table))
+                .as("the runs of edits or outcomes")
+                .isLessThanOrEqualTo(mostRuns.get(ledger.name));
     }
 
     private static int runsOf(Table table) {

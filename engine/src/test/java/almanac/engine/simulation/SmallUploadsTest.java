@@ -12,6 +12,7 @@ import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,12 +73,16 @@ class SmallUploadsTest {
                     .toList();
             scene.outside.sleep(100);
             CompletableFuture<Long> other = scene.start(scene.upload(OTHER, "", file(1, "1")));
-            CompletableFuture<Long> behindIt = other.thenApply(
-                    _ -> storm.stream().filter(upload -> !upload.isDone()).count());
             scene.outside.sleep(100);
             assertThat(slow.count()).isBetween(1, 130);
             slow.release();
-            assertThat(scene.outside.await(behindIt)).isGreaterThan(100);
+            // Only the next few get through.
+            AtomicInteger later = new AtomicInteger();
+            Network.Hold rest = scene.network.holdRequests(starting("Write").and(_ -> later.incrementAndGet() > 100));
+            scene.cluster.within(1000, "the other tenant's upload is done", other::isDone);
+            assertThat(storm).filteredOn(upload -> !upload.isDone()).hasSizeGreaterThan(100);
+            rest.release();
+            scene.outside.await(other);
             storm.forEach(scene.outside::await);
         });
     }
