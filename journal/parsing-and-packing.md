@@ -7,7 +7,25 @@ A model measured and wrote this. It follows [the packed blocks](blocks.md) and [
 `experiments/intake/Packs.java` times the product's classes. The figures are from one virtual core of an EPYC at 3.6 GHz, whose speed swung by half with its sibling's load. So old and new ran
 in turn in one process on one core, and the ratios are medians of such pairs. Old is 4eb30f6e.
 
-RESULTS
+The first five are the benchmark's styles. The others are from `experiments/blocks`, and only the symbols' sample and the check of UTF-8 were chosen with any of them in view. Each pair is old / new.
+
+| Rows | Stored, bytes | Parsing, ns | Packing, ns | Times as fast |
+|---|---|---|---|---|
+| Digits | 11.4 / 11.4 | 20 / 11 | 34 / 28 | 1.34 |
+| UUID keys | 21.7 / 21.7 | 26 / 15 | 43 / 40 | 1.32 |
+| Host names | 30.6 / 30.3 | 46 / 35 | 277 / 212 | 1.29 |
+| Free text | 76.4 / 76.3 | 194 / 142 | 535 / 418 | 1.37 |
+| 50 columns | 87.9 / 87.9 | 300 / 213 | 1166 / 905 | 1.32 |
+| Other host names | 28.2 / 27.9 | 44 / 33 | 166 / 136 | 1.28 |
+| English | 130.7 / 130.8 | 235 / 189 | 1266 / 833 | 1.45 |
+| 50 other columns | 138.2 / 138.1 | 307 / 224 | 1292 / 934 | 1.47 |
+| Orders | 17.6 / 17.6 | 40 / 27 | 144 / 119 | 1.24 |
+| Email addresses | 20.2 / 20.1 | 39 / 36 | 226 / 188 | 1.18 |
+| IP ranges | 24.5 / 24.5 | 53 / 36 | 212 / 164 | 1.32 |
+| URLs and quoted JSON | 35.0 / 34.6 | 246 / 203 | 365 / 275 | 1.28 |
+| Tokens | 66.7 / 66.7 | 54 / 32 | 113 / 84 | 1.17 |
+| Chinese text | 70.1 / 69.3 | 200 / 195 | 403 / 297 | 1.23 |
+| 500 mostly empty columns | 238.6 / 238.5 | 1660 / 1201 | 2711 / 2889 | 1.06 |
 
 ## The roofline
 
@@ -25,6 +43,7 @@ its bounds, to take its column in hand, to load it, and to squeeze it or look it
 | A dictionary is a perfect hash, with one word for short cells | With the next two, packing 50 columns: 1.5 times. Not timed alone |
 | A wide batch and a column's table are read once in order before they are read at random | Taking columns in hand, with that reading, fell from 22% of the time to 12% |
 | A symbol takes one load, and four stretches of text stay in registers | Packing host names and free text: 1.4 times |
+| Symbols are learnt from 48 KiB in seven rounds, not 32 in six | Gives back the 0.3 to 0.8% of bytes that the new slots had cost |
 
 The step that finds a symbol, alone, in ns:
 
