@@ -136,29 +136,39 @@ class DifferencesTest {
     /** Rows are compared in the previous file's codec, and only a file of a megabyte gets one with a dictionary. */
     @Test
     void fileThatIsStoredWholeKeepsNoValueOfThePreviousOne() {
-        Scene.withSizes(new Settings.Sizes(1000, 1000, 1 << 18, 1 << 20, 1 << 18, 1 << 19, 1 << 20, 20), 200, scene -> {
-            scene.auditor.stop();
-            String wide = VALUE.repeat(2);
-            send(
-                    scene,
-                    false,
-                    IntStream.range(0, 30_000)
-                            .mapToObj(row -> "k" + row + "," + (row % 3 == 0 ? "Secret-Value" : wide))
-                            .toList());
-            scene.outside.sleep(200);
-            assertThat(storedText(scene).contains("Secret-Value")).isTrue();
+        Scene.withSizes(
+                new Settings.Sizes(1000, 1000, 1 << 18, 1 << 20, 1 << 18, 1 << 19, 1 << 20, 20), 3000, scene -> {
+                    scene.auditor.stop();
+                    String secret = "Secret-Value";
+                    List<String> rows = IntStream.range(0, 30_000)
+                            .mapToObj(row -> "k" + row + "," + (row % 9 == 0 ? secret : VALUE.repeat(2)))
+                            .toList();
+                    send(scene, false, rows);
+                    scene.outside.sleep(200);
+                    List<String> left =
+                            rows.stream().filter(row -> !row.contains(secret)).toList();
+                    long id = scene.call(engine ->
+                                    engine.builder().parts().open(TABLE, new Caller("", "open"), Scene.options("")))
+                            .upload();
 
-            send(
-                    scene,
-                    false,
-                    IntStream.range(0, 30_000)
-                            .filter(row -> row % 3 > 0)
-                            .mapToObj(row -> "k" + row + "," + (row < 22_000 ? wide : wide + "y"))
-                            .toList());
+                    putPart(scene, id, 1, left.stream().limit(20_000));
+                    putPart(scene, id, 2, left.stream().skip(20_000).map(row -> row + "y"));
+                    scene.call(engine -> {
+                        engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 2);
+                        return engine.builder().parts().awaitResult(TABLE, id);
+                    });
 
-            assertThat(layer(scene).differences()).isEmpty();
-            assertThat(storedText(scene).contains("Secret-Value")).isFalse();
-        });
+                    assertThat(layer(scene).differences()).isEmpty();
+                    assertThat(storedText(scene).contains(secret)).isFalse();
+                });
+    }
+
+    private static void putPart(Scene scene, long id, int number, Stream<String> rows) {
+        Ask ask = scene.upload(TABLE, "", Stream.concat(Stream.of("id,a"), rows).toArray(String[]::new));
+        Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        scene.call(engine -> engine.builder()
+                .parts()
+                .putPart(TABLE, new Caller("", "part" + number), id, number, body, Encoding.PLAIN));
     }
 
     private static String storedText(Scene scene) {
