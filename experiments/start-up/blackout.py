@@ -13,6 +13,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from datetime import datetime
 from pathlib import Path
 
 folder, port, variant = sys.argv[1], sys.argv[2], sys.argv[3].split("+")
@@ -57,7 +58,10 @@ def follow(home, node):
     while status(node["url"]) != 200:
         time.sleep(0.2)
     archived = "*" if "SharedArchiveFile" in Path(f"/proc/{pid}/cmdline").read_text() else ""
-    notes.append(f"{node['id']}{archived} {listens:.1f}/{time.monotonic() - killed:.1f}")
+    ready = time.monotonic() - killed
+    stamps = re.findall(r"(?m)^(\S+) .*resumed from", (home / node["dir"] / "node.log").read_text())
+    resumed = [f"{ready - time.time() + datetime.fromisoformat(stamp).timestamp():.1f}" for stamp in stamps]
+    notes.append(f"{node['id']}{archived} " + "/".join([f"{listens:.1f}", *resumed, f"{ready:.1f}"]))
 
 
 lines = []
@@ -70,5 +74,5 @@ for line in bench.stdout:
 seconds = [re.findall(r"[\d.,]+(?= (?:keys|ms|edits))", line) for line in lines if "s later" in line]
 print(*[line[:230] for line in lines if re.match("set-up|ready|MISSED|target|verified", line)] if seconds else lines[-15:], sep="\n")
 print("thousand keys/p99/edits/p99:", *(f"{int(keys.replace(',', '')) // 1000}/" + "/".join(rest) for keys, *rest in seconds))
-print(*variant, "listens/ready:", *sorted(notes))
+print(*variant, "listens/resumed/ready:", *sorted(notes))
 sys.exit(bench.wait())
