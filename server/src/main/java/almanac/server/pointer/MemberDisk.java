@@ -149,7 +149,7 @@ final class MemberDisk {
         }
         try {
             Image snapshot = Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT)));
-            PointerMap map = new PointerMap(snapshot, 0);
+            PointerMap map = PointerMap.forReplay(snapshot);
             List<Voters> voters = new ArrayList<>(List.of(snapshot.voters()));
             for (LogSegmentPath segment : segments(run.get())) {
                 read(segment, entry -> {

@@ -25,7 +25,8 @@ final class PointerMap {
     private final Map<String, Integer> slots = new HashMap<>();
 
     private final List<Change> entries = new ArrayList<>();
-    private final ChangeRing ring;
+    private final boolean feeds;
+private final ChangeRing ring;
     private final Shares shares = new Shares(this::find);
 
     /** For each serving node, the last revision that changed a table of its own. */
@@ -39,12 +40,24 @@ final class PointerMap {
     private volatile @Nullable Membership membership;
 
     PointerMap(Image image, long ringLimitBytes) {
+this(image, ringLimitBytes, true);
+}
+
+/** For finding what a log leads to. It has no feed, which is most of the work. */
+static PointerMap forReplay(Image image) {
+return new PointerMap(image, 0, false);
+}
+
+private PointerMap(Image image, long ringLimitBytes, boolean feeds) {
+this.feeds = feeds;
         this.position = image.position();
         this.revision = image.map().revision();
         this.ring = new ChangeRing(revision, ringLimitBytes);
         this.publicNews = revision;
         image.map().changes().forEach(this::put);
-        image.map().changes().forEach(shares::load);
+        if (feeds) {
+image.map().changes().forEach(shares::load);
+}
     }
 
     /** Applies one log entry, and returns its outcome as {@link Wire#outcome}. */
@@ -59,7 +72,9 @@ final class PointerMap {
                 next++;
                 for (Update update : swap.updates()) {
                     Change change = new Change(update.key(), next, update.value());
-                    shares.route(change, this::note);
+                    if (feeds) {
+shares.route(change, this::note);
+}
                     put(change);
                 }
             }
