@@ -48,3 +48,12 @@ One node with every role, the follower, SeaweedFS and the load shared four cores
 | Their size | 29 MB, or about 370 bytes an edit |
 | The follower's processor time | A third of a core |
 | `recover` from the bucket, until the new cluster was ready | 21 s. Four tables were compared, and were equal |
+
+A later run had 100,000 tables of 100 rows and 4,000 edits a second for 30 s, all on three cores, with the cluster on a RAM disk. It was also run once.
+
+| | |
+|---|---|
+| The first full backup, 332 MB | 17 s |
+| Steps | 16, of 40 MB in all. The backup's age, read once a second, was always under 2 s |
+| The follower's processor time | 0.3 cores |
+| `recover` from the bucket, until the new cluster was ready | 31 s. Four tables were compared, and were equal |

@@ -106,7 +106,7 @@ final class Dormancy {
             while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null, restless)) {}
         });
         keepPuttingAway();
-        new Reserve(disk, files, copies, standstills).start();
+
         return restless;
     }
 
@@ -138,6 +138,11 @@ final class Dormancy {
             }
         }
         sleepers.put(pointer.name(), new Sleeper(current.generation(), current.version(), slot));
+    }
+
+    /** After the first loads, which it would only hold up. */
+    void keepReserve() {
+        new Reserve(disk, files, copies, standstills).start();
     }
 
     int count() {

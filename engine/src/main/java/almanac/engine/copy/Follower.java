@@ -133,6 +133,7 @@ final class Follower {
                 .iterator();
         FirstLoads.run(scheduler, all, loads.mostReadAhead, this::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
+        dormancy.keepReserve();
         dormancy.lookAgain();
     }
 

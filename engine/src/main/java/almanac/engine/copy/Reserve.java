@@ -16,6 +16,9 @@ import java.util.Map;
 final class Reserve {
     private static final long PAUSE_MILLIS = 500;
 
+    /** A store that is starting, or late for a moment, seems down too. */
+    private static final int LOOKS_DOWN = 5;
+
     private record Held(Copy copy, Versioned<Pointer> pointer, CopyState.Loaded loaded) {}
 
     private record Kept(long generation, long wantedGeneration, long slot) {
@@ -31,7 +34,7 @@ final class Reserve {
     private final HeldCopies copies;
     private final Standstills standstills;
     private final Map<Copy, Kept> kept = new LinkedHashMap<>();
-    private boolean wasDown;
+    private long looksDown;
 
     Reserve(MappedFiles disk, CopyFiles files, HeldCopies copies, Standstills standstills) {
         this.standstills = standstills;
@@ -44,8 +47,7 @@ final class Reserve {
     void start() {
         Tasks.repeat(files.scheduler(), "keep copies for a restart", PAUSE_MILLIS, () -> {
             boolean isDown = !files.store().seemsUp();
-            boolean isStillDown = isDown && wasDown;
-            wasDown = isDown;
+            looksDown = isDown ? looksDown + 1 : 0;
             kept.entrySet().removeIf(entry -> {
                 boolean isOver = !isDown || !entry.getValue().isOf(entry.getKey());
                 if (isOver) {
@@ -54,7 +56,7 @@ final class Reserve {
                 }
                 return isOver;
             });
-            if (isStillDown) {
+            if (looksDown >= LOOKS_DOWN) {
                 keepTheRest();
             }
         });
@@ -76,6 +78,9 @@ final class Reserve {
                 keep(batch);
                 batch = new ArrayList<>();
                 bytes = 0;
+                if (files.store().seemsUp()) {
+                    return;
+                }
             }
         }
         if (!batch.isEmpty()) {

@@ -104,7 +104,7 @@ class StrandedNodesTest {
 
             for (int round = 0; round < 2; round++) {
                 scene.cluster.machines.forEach(machine -> scene.cluster.objects.outOfReachOf.add(machine.life));
-                scene.outside.sleep(2000);
+                scene.outside.sleep(4000);
                 scene.cluster.with(Role.SERVE).forEach(StrandedNodesTest::restart);
                 scene.outside.sleep(6000);
 
@@ -123,7 +123,7 @@ class StrandedNodesTest {
             scene.network.cut(holder.id, Network.STORE);
             scene.put("k0", "a=2");
             scene.cluster.objects.outOfReachOf.add(holder.life);
-            scene.outside.sleep(2000);
+            scene.outside.sleep(4000);
             if (catchesUp) {
                 // It crashes while the shelf still has the earlier version.
                 scene.network.mend(holder.id, Network.STORE);

@@ -26,7 +26,7 @@ final class PointerMap {
 
     private final List<Change> entries = new ArrayList<>();
     private final boolean feeds;
-private final ChangeRing ring;
+    private final ChangeRing ring;
     private final Shares shares = new Shares(this::find);
 
     /** For each serving node, the last revision that changed a table of its own. */
@@ -40,24 +40,24 @@ private final ChangeRing ring;
     private volatile @Nullable Membership membership;
 
     PointerMap(Image image, long ringLimitBytes) {
-this(image, ringLimitBytes, true);
-}
+        this(image, ringLimitBytes, true);
+    }
 
-/** For finding what a log leads to. It has no feed, which is most of the work. */
-static PointerMap forReplay(Image image) {
-return new PointerMap(image, 0, false);
-}
+    /** For finding what a log leads to. It has no feed, which is most of the work. */
+    static PointerMap forReplay(Image image) {
+        return new PointerMap(image, 0, false);
+    }
 
-private PointerMap(Image image, long ringLimitBytes, boolean feeds) {
-this.feeds = feeds;
+    private PointerMap(Image image, long ringLimitBytes, boolean feeds) {
+        this.feeds = feeds;
         this.position = image.position();
         this.revision = image.map().revision();
         this.ring = new ChangeRing(revision, ringLimitBytes);
         this.publicNews = revision;
         image.map().changes().forEach(this::put);
         if (feeds) {
-image.map().changes().forEach(shares::load);
-}
+            image.map().changes().forEach(shares::load);
+        }
     }
 
     /** Applies one log entry, and returns its outcome as {@link Wire#outcome}. */
@@ -73,8 +73,8 @@ image.map().changes().forEach(shares::load);
                 for (Update update : swap.updates()) {
                     Change change = new Change(update.key(), next, update.value());
                     if (feeds) {
-shares.route(change, this::note);
-}
+                        shares.route(change, this::note);
+                    }
                     put(change);
                 }
             }
