@@ -117,7 +117,9 @@ final class Crew {
         if (isOverdue) {
             slow.add(turn.builder);
         }
-        return isOverdue;
+        // While other parts are leaving, sending this one again would only hold them up.
+        return isOverdue
+                && (!turn.hasLeft.getAsBoolean() || inHand.stream().allMatch(other -> other.hasLeft.getAsBoolean()));
     }
 
     private synchronized @Nullable Turn takeNow(long bytes, BooleanSupplier hasLeft, List<HttpNode> tried) {

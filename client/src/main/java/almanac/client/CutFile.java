@@ -55,6 +55,7 @@ final class CutFile {
                 return opening.map(outcome -> new UploadResult(outcome.json()));
             }
             Upload upload = table.upload(opening.get());
+            upload.expectBytes(whole.length());
             try {
                 return Optional.of(commit(upload, partsOf(whole, opening.get().json())));
             } catch (RefusedException | IOException leadsNowhere) {

@@ -30,6 +30,8 @@ public final class Upload {
     /** Parts that all share the link end together, and the store has nothing to do until then. */
     private final Semaphore leaving;
 
+    private volatile long expectedBytes;
+
     Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew, int builders) {
         this.builders = builders;
         this.leaving = new Semaphore(Math.max(FEWEST_LEAVING, LEAVING_A_BUILDER * builders), /* fair= */ true);
@@ -47,6 +49,11 @@ public final class Upload {
     /** So many parts of some tens of megabytes keep the cluster's builders busy. A part spends most of its time waiting to be saved. */
     public int partsAtOnce() {
         return PARTS_A_BUILDER * Math.max(1, builders);
+    }
+
+    /** Says about how large all parts will be, uncompressed. A large new table is then live sooner. */
+    public void expectBytes(long bytes) {
+        expectedBytes = bytes;
     }
 
     /**
@@ -68,8 +75,11 @@ public final class Upload {
             }
         }));
         try {
-            return transport.upload(
-                    Call.write("PUT", path + "/parts/" + number).sharedBy(crew, length), watched, "part");
+            Call call = Call.write("PUT", path + "/parts/" + number).sharedBy(crew, length);
+            if (expectedBytes > 0) {
+                call.header("Almanac-Upload-Bytes", Long.toString(expectedBytes));
+            }
+            return transport.upload(call, watched, "part");
         } finally {
             endTurn.run();
         }

@@ -71,15 +71,22 @@ final class ZstdFrames {
         return BUSY_NANOS.sum() / THREADS;
     }
 
+    private static void skipShortMatches(ZstdCompressCtx zstd) {
+        try {
+            zstd.setMinMatch(LEAST_MATCH_BYTES);
+        } catch (NoSuchMethodError olderLibrary) {
+            // As beside Spark, which brings its own.
+        }
+    }
+
     private static ByteBuffer pack(ByteBuffer piece) {
         int length = piece.remaining();
         ByteBuffer source = piece.hasArray()
                 ? piece
                 : ByteBuffer.allocate(length).put(piece.duplicate()).flip();
-        try (ZstdCompressCtx zstd = new ZstdCompressCtx()
-                .setLevel(LEVEL)
-                .setMinMatch(LEAST_MATCH_BYTES)
-                .setChecksum(true)) {
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true)) {
+
+            skipShortMatches(zstd);
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
             int from = source.arrayOffset() + source.position();
             return ByteBuffer.wrap(

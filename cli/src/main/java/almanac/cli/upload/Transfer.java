@@ -164,6 +164,7 @@ final class Transfer implements InParts {
                 boolean isFile = source.stamp().isPresent();
                 return PartSender.send(pace.atOnce(upload, !(isFile && splitter.isVerbatim())), () -> {
                     Part part = splitter.next(isFile);
+                    upload.expectBytes(isFile ? (long) (sizeBytes * splitter.expansion()) : 0);
                     Runnable sending = part == null ? null : sending(upload, part, lines, needed.test(part.number()));
                     // A later run skips a saved part, so each must be of the content that was fingerprinted.
                     source.requireUnchanged();

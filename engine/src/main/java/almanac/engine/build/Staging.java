@@ -43,7 +43,7 @@ public final class Staging {
 
     /** In how many shards a file is likely to be served. It may wait. */
     public interface Shards {
-        /** @param bytesHere what a whole copy would take of the row files that this builder has had so far */
+        /** @param bytesHere what a whole copy would take of the row files that this builder has had, or expects */
         int whileArriving(long bytesHere);
     }
 
@@ -64,6 +64,7 @@ public final class Staging {
     private final Set<String> full = ConcurrentHashMap.newKeySet();
     private long offeredBytes;
     private long offeredCopyBytes;
+    private long expectedBytes;
 
     /** Of the row files that have been sent. */
     private int shards = 1;
@@ -87,6 +88,11 @@ public final class Staging {
         this.whole = new Spread(this::isAwaited);
     }
 
+    /** About how much text the upload will have. Without that, a new table is staged again whenever it outgrows its shards. */
+    public void expect(long textBytes) {
+        expectedBytes = textBytes;
+    }
+
     /** Adds a row file of an upload that is still arriving, once it is clear that the table will be made of row files. */
     public void offer(FileRef file, long tableSeed) {
         seed = tableSeed;
@@ -101,7 +107,7 @@ public final class Staging {
         if (offeredCopyBytes >= nextChoiceBytes || shardings > shardingsSeen) {
             nextChoiceBytes = offeredCopyBytes + offeredCopyBytes / 2;
             isChoosing = true;
-            Tasks.attempt("choose shards", () -> splitInto(likely.whileArriving(offeredCopyBytes)));
+            Tasks.attempt("choose shards", () -> splitInto(likely.whileArriving(likelyCopyBytes())));
             isChoosing = false;
             shardingsSeen = shardings;
         }
@@ -168,6 +174,11 @@ public final class Staging {
     /** Waits only about as long as a sound copy takes. For work that edits will wait for if it falls behind. */
     public void awaitBriefly() {
         await(BRIEF_MILLIS);
+    }
+
+    /** Records are about as long as their text. */
+    private long likelyCopyBytes() {
+        return (long) (offeredCopyBytes * Math.max(1, (double) expectedBytes / offeredBytes));
     }
 
     private void addToTeams(FileRef file) {

@@ -91,6 +91,12 @@ public final class PartUploads {
 
     /** Returns the part's number of rows once it is saved. */
     public long putPart(TableName table, Caller caller, long id, int number, Body body, Encoding encoding) {
+        return putPart(table, caller, id, number, body, encoding, 0);
+    }
+
+    /** @param uploadBytes about how much text all the parts have, or 0 if the client hasn't said */
+    public long putPart(
+            TableName table, Caller caller, long id, int number, Body body, Encoding encoding, long uploadBytes) {
         if (number < 1 || number > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
@@ -100,7 +106,8 @@ public final class PartUploads {
             Outcome outcome = keyed.earlier(table, request);
             try {
                 if (outcome == null) {
-                    Attempt attempt = savePart(table, request, caller.isKeyOwn(), id, number, counted, encoding);
+                    Attempt attempt =
+                            savePart(table, request, caller.isKeyOwn(), id, number, counted, encoding, uploadBytes);
                     outcome = attempt.outcome();
                     if (outcome instanceof Outcome.PartSaved saved
                             && attempt.digest().equals(saved.unzipped())) {
@@ -181,7 +188,8 @@ public final class PartUploads {
             long id,
             int number,
             CountedBody body,
-            Encoding encoding) {
+            Encoding encoding,
+            long uploadBytes) {
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
         Table current = checkedTable(record);
@@ -189,6 +197,7 @@ public final class PartUploads {
         ObjectWriter objects = ObjectWriter.atRandom(node, id);
         Arrivals arrivals = log.arrivals(record);
         arrivals.noteSaved(node, id);
+        arrivals.staging.expect(uploadBytes);
         try (Precedence.Place _ = body.take(log.placeOf(upload, arrivals.textBytes()));
                 Intake intake =
                         new Intake(node, parser, body, upload.dialect(encoding), number, log.quotaBytes(table))) {

@@ -62,6 +62,7 @@ final class Relay {
             "Content-Type",
             "Content-Encoding",
             "Expect",
+            UploadRoutes.BYTES_HEADER,
             RecordsBody.HEADER);
     private static final List<String> REPLY_HEADERS = List.of(
             "Content-Length",

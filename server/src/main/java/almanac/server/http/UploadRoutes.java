@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class UploadRoutes {
     static final String BUILDERS_HEADER = "Almanac-Builders";
 
+    static final String BYTES_HEADER = "Almanac-Upload-Bytes";
+
     private static final String UPLOAD = Route.TABLE + "/uploads/{upload}";
     private static final String[] OPTIONS = {
         "key",
@@ -221,10 +223,19 @@ final class UploadRoutes {
         long upload = id(exchange);
         int part = partNumber(exchange);
         Encoding encoding = CsvRequest.encoding(exchange);
+        long uploadBytes = uploadBytes(exchange);
         Body body = CsvRequest.body(exchange, part);
         return exchange.run(
-                () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding),
+                () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding, uploadBytes),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
+    }
+
+    private static long uploadBytes(Exchange exchange) {
+        String text = exchange.request.getHeader(BYTES_HEADER);
+        if (text != null && !text.matches("[0-9]{1,18}")) {
+            throw ErrorCode.INVALID_REQUEST.because("The header " + BYTES_HEADER + " must be a whole number.");
+        }
+        return text == null ? 0 : Math.min(Long.parseLong(text), Limits.UPLOAD_BYTES);
     }
 
     private CompletableFuture<Reply> commit(Exchange exchange) {

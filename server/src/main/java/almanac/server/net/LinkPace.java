@@ -28,6 +28,9 @@ final class LinkPace {
     /** A queue that stays so long at the least rate is someone else's. It is excused until a shorter one is seen. */
     private static final long HELPLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Through a queue, acknowledgements keep coming. If so many segments' are overdue, one of the machines is held up instead. */
+    private static final int OVERDUE_SEGMENTS = 4;
+
     private static final double RECENT_SECONDS = 0.05;
 
     /** What the kernel knows of a connection. The counts of bytes run from its start. */
@@ -48,9 +51,13 @@ final class LinkPace {
         private Mark last;
         private double recentBytes;
         private double recentSeconds;
+        private long acknowledgedBytes;
+        private long heardAtNanos;
 
         private Flow(long sentBytes, long nowNanos) {
             last = new Mark(nowNanos, sentBytes);
+            acknowledgedBytes = sentBytes;
+            heardAtNanos = nowNanos;
         }
 
         /** Call it every few milliseconds. Returns the most bytes a second that the connection may send until the next call. */
@@ -65,9 +72,12 @@ final class LinkPace {
                 unacknowledged.add(now);
             }
             last = now;
+            heardAtNanos = progress.acknowledgedBytes > acknowledgedBytes ? nowNanos : heardAtNanos;
+            acknowledgedBytes = progress.acknowledgedBytes;
             long queueNanos = Math.max(0, waitNanos(progress) - progress.leastRoundTripNanos);
             // On a long path the news comes late, and a tight target or quick steps would make the rate swing.
             return adjust(
+                    (nowNanos - heardAtNanos) / SECOND / progress.segmentBytes,
                     queueNanos,
                     TARGET_NANOS + progress.leastRoundTripNanos / 2,
                     recentSeconds > 0 ? recentBytes / recentSeconds : 0,
@@ -112,14 +122,15 @@ final class LinkPace {
         excusedNanos = foreign ? usualQueueNanos : Math.clamp(usualQueueNanos, 0, excusedNanos);
     }
 
-    private synchronized double adjust(long queueNanos, long targetNanos, double flowRate, double flowSeconds) {
+    private synchronized double adjust(
+            double silentSecondsPerByte, long queueNanos, long targetNanos, double flowRate, double flowSeconds) {
         double seconds = flowSeconds / flows;
 
         // Someone else's queue varies, so it widens the target too.
         double fullness = (double) Math.max(0, queueNanos - excusedNanos) / (targetNanos + excusedNanos / 2);
 
         // A rate that isn't used isn't tested, so it must not grow.
-        if (fullness > 1 || flowRate > rate / flows / 2) {
+        if (fullness > 1 ? silentSecondsPerByte * rate / flows < OVERDUE_SEGMENTS : flowRate > rate / flows / 2) {
             // The constant part favours the slower of two senders, until they are level.
             rate += seconds * (GAIN * rate * Math.max(1 - fullness, -2) + LEAST_BYTES_PER_SECOND);
         }

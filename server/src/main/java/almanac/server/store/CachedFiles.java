@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class CachedFiles {
 
     /** By then the other store nodes and the copies have usually read a file. */
-    static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private record Saved(Path file, long bytes, long atNanos) {}
 

@@ -22,14 +22,18 @@ import org.jspecify.annotations.Nullable;
  * One put: sent to all of the object's holders, and done when a majority has saved it. The last holder carries on
  * alone. One that trails by too much is left to repair, unless the put turns out to need it.
  *
- * <p>A large bulk object is sent to the least busy holder, and the others pull it from there. So an upload crosses its builder's
- * link once, and not three times. If that fails while the put is undecided, the object is sent directly.
+ * <p>A large bulk object is sent to the least busy holder, and the next pulls it from there. So an upload crosses its builder's
+ * link once. If that fails, the object is sent directly. A last holder that is busy is asked only if the second is late. Otherwise repair brings it
+ * the object, a few at a time, so that the puts which do wait for a slow node don't share it with many that don't.
  */
 final class MajorityPut {
     private static final int OVERHEAD_BYTES = 4096;
     private static final long FIRST_HOLDERS_SILENCE_MILLIS = 1000;
 
     private static final long LEAST_MILLIS_TO_MOVE = 1000;
+
+    /** With this burden, the last holder is spared. */
+    private static final long BUSY_NANOS = 1_000_000_000;
 
     /** A put starts over at another holder once it has taken so many times as long as the last one there. */
     private static final int MOVE_FACTOR = 3;
@@ -90,29 +94,29 @@ final class MajorityPut {
         return result;
     }
 
-    /** Of the holders that are fit to be the first. One whose link is slow has the most of this client's bytes still to take. */
+    /** Of the holders that are fit to take a large object. */
     private @Nullable Replica leastBusyBesides(@Nullable Replica other) {
         return holders.stream()
                 .filter(holder -> !holder.equals(other) && holder.isResponsive() && !isBehind(holder))
-                .min(Comparator.comparingLong(Replica::owedBulkBytes))
+                .min(Comparator.comparingLong(holder -> holder.burden(length)))
                 .orElse(null);
     }
 
     private void sendFirstTo(Replica first, boolean mayMove) {
-        Replica.FirstPut put = first.beginFirstPut(length);
+        Replica.LargePut put = first.beginLargePut(length);
         AtomicReference<@Nullable Replica> quicker = new AtomicReference<>();
         LongPredicate patience = patience(first)
                 .or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS)
                 .or(millis -> {
                     Replica other = mayMove && millis > LEAST_MILLIS_TO_MOVE ? leastBusyBesides(first) : null;
                     quicker.set(
-                            other != null && other.wouldTakeFirstPutWithin(length, millis / MOVE_FACTOR)
+                            other != null && other.usualPutNanos(length) / 1_000_000 < millis / MOVE_FACTOR
                                     ? other
                                     : null);
                     return quicker.get() != null;
                 });
         line.put(first.node(), name, prefix, requireNonNull(content), patience).whenComplete((_, failed) -> {
-            put.end(failed == null);
+            put.end();
             Replica next = quicker.get();
             if (failed != null && next != null) {
                 sendFirstTo(next, /* mayMove= */ false);
@@ -133,18 +137,21 @@ final class MajorityPut {
 
     private synchronized void sendToTheRest(@Nullable Replica savedAt) {
         source = savedAt;
+        Replica second = savedAt == null ? null : leastBusyBesides(savedAt);
         for (Replica holder : holders) {
             if (holder.equals(savedAt)) {
                 saved++;
             } else {
-                (isBehind(holder) ? heldBack : sending).add(holder);
+                boolean isSpared = second != null && !holder.equals(second) && holder.burden(length) > BUSY_NANOS;
+                (isSpared || isBehind(holder) ? heldBack : sending).add(holder);
             }
         }
         List.copyOf(sending).forEach(this::send);
         if (saved + sending.size() < majority) {
             sendHeldBack();
         } else if (!heldBack.isEmpty()) {
-            Runnable cancel = line.after(lane == Lane.PROMPT ? 50 : 2000, this::sendHeldBack);
+            long lateMillis = second != null ? 1 + 2 * waitedMillis() : lane == Lane.PROMPT ? 50 : 2000;
+            Runnable cancel = line.after(lateMillis, this::sendHeldBack);
             result.whenComplete((done, failed) -> cancel.run());
         }
     }
@@ -159,6 +166,7 @@ final class MajorityPut {
     }
 
     private void send(Replica holder) {
+        Replica.LargePut pull = source == null ? null : holder.beginLargePut(length);
         CompletableFuture<Buffer> sent = source == null
                 ? sendContent(holder)
                 : line.post(
@@ -167,7 +175,12 @@ final class MajorityPut {
                                 Wire.PULLED.encode(new Wire.Pull(source.node().id(), name)),
                                 patience(holder))
                         .exceptionallyCompose(_ -> sendContent(holder));
-        sent.whenComplete((_, failed) -> answered(holder, failed == null ? null : AlmanacException.unwrap(failed)));
+        sent.whenComplete((_, failed) -> {
+            if (pull != null) {
+                pull.end();
+            }
+            answered(holder, failed == null ? null : AlmanacException.unwrap(failed));
+        });
     }
 
     private synchronized CompletableFuture<Buffer> sendContent(Replica holder) {
@@ -179,8 +192,12 @@ final class MajorityPut {
         return line.put(holder.node(), target, prefix, content, patience(holder));
     }
 
+    private long waitedMillis() {
+        return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
     private LongPredicate patience(Replica holder) {
-        long waitedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        long waitedMillis = waitedMillis();
         return millis -> Patience.isOver(lane, holder, waitedMillis + millis, length);
     }
 

@@ -5,6 +5,8 @@ import almanac.server.config.NodeConfig;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class Replica {
     private final NodeConfig node;
     private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
     private final AtomicLong[] heldBytes = {new AtomicLong(), new AtomicLong()};
-    private final AtomicLong firstPutBytes = new AtomicLong();
+    private final Set<LargePut> largePuts = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Timed lastPut;
     private boolean probing;
     private int skipped;
@@ -110,38 +112,41 @@ final class Replica {
         return roomForUploads;
     }
 
-    /** A large put that goes to this node before any other has the object. */
-    final class FirstPut {
+    /** A large object on its way to this node, from this client or from another holder. */
+    final class LargePut {
         private final int bytes;
         private final long startNanos = System.nanoTime();
 
-        private FirstPut(int bytes) {
+        private LargePut(int bytes) {
             this.bytes = bytes;
-            firstPutBytes.addAndGet(bytes);
         }
 
-        void end(boolean isSaved) {
-            firstPutBytes.addAndGet(-bytes);
+        void end() {
             long now = System.nanoTime();
-            lastPut = isSaved ? new Timed(bytes, now - startNanos, now) : null;
+            lastPut = new Timed(bytes, now - startNanos, now);
+            largePuts.remove(this);
         }
     }
 
-    FirstPut beginFirstPut(int bytes) {
-        return new FirstPut(bytes);
+    LargePut beginLargePut(int bytes) {
+        LargePut put = new LargePut(bytes);
+        largePuts.add(put);
+        return put;
     }
 
-    /** What it has still to take of this client's bulk puts. */
-    long owedBulkBytes() {
-        return firstPutBytes.get() + trailingBytes(Lane.BULK).get();
-    }
-
-    /** To judge by its last one if that is recent, and otherwise by whether it is idle. */
-    boolean wouldTakeFirstPutWithin(int bytes, long millis) {
+    /** How long a large put takes here, to judge by the last one if that is recent, and by those under way. */
+    long usualPutNanos(int bytes) {
+        long now = System.nanoTime();
         Timed last = lastPut;
-        return last != null && System.nanoTime() - last.endNanos() < STALL_MEMORY_NANOS
-                ? last.tookNanos() * Math.max(1, (double) bytes / last.bytes()) < millis * 1e6
-                : owedBulkBytes() == 0;
+        long lately = last == null || now - last.endNanos() > STALL_MEMORY_NANOS
+                ? 0
+                : (long) (last.tookNanos() * Math.max(1, (double) bytes / last.bytes()));
+        return largePuts.stream().mapToLong(put -> now - put.startNanos).reduce(lately, Math::max);
+    }
+
+    /** The node with the least should get the next large put. */
+    long burden(int bytes) {
+        return usualPutNanos(bytes) * (1 + largePuts.size());
     }
 
     /** The bytes of puts that have been answered, and that this node is still to take. */

@@ -77,6 +77,7 @@ class LinkPaceTest {
     private int burstBytes = 120_000;
 
     private int jitterMillis;
+    private int heldUpMillis;
 
     @Test
     void linkOfAnySpeedIsMostlyUsedWithAShortQueue() {
@@ -137,6 +138,15 @@ class LinkPaceTest {
     }
 
     @Test
+    void machineThatIsHeldUpHalfTheTimeKeepsAFairRate() {
+        linkMegabytes = 200;
+        heldUpMillis = 30;
+        send(1, 3);
+        play(5);
+        assertThat(play(10).megabytesPerSecond()).isGreaterThan(0.3 * linkMegabytes);
+    }
+
+    @Test
     void someoneElsesQueueDoesNotStarveAnUpload() {
         foreignQueueMillis = 60;
         send(1, 2);
@@ -189,6 +199,9 @@ class LinkPaceTest {
         long before = acknowledged(connections);
         List<Double> queues = new ArrayList<>();
         for (long end = now + 1000L * seconds; now < end; now++) {
+            if (heldUpMillis > 0 && now % (2L * heldUpMillis) == 0) {
+                linkFreeAt = Math.max(linkFreeAt, (double) now) + heldUpMillis;
+            }
             connections.forEach(Connection::step);
             queues.add(Math.max(0, linkFreeAt - now));
         }
