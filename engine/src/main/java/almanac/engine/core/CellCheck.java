@@ -8,6 +8,7 @@ import almanac.format.cells.Decimal;
 import almanac.format.cells.IpRange;
 import almanac.format.cells.Schema;
 import almanac.format.cells.Timestamps;
+import almanac.format.codec.Chunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class CellCheck {
     private static final byte[] TRUE = "true".getBytes(UTF_8);
     private static final byte[] FALSE = "false".getBytes(UTF_8);
+    private static final Decimal ZERO = requireNonNull(Decimal.of("0"));
     private static final int VALUE_CHARS = 200;
 
     /** Its position among the table's columns. */
@@ -60,6 +62,26 @@ public final class CellCheck {
         });
         checks.sort(Comparator.comparingInt(check -> check.column));
         return checks;
+    }
+
+    /** The first row between two whose cell in that field breaks a rule, or else the end. */
+    public int nextBreaking(Chunk rows, int field, int first, int end) {
+        boolean passesUnsigned = (rule.type() == ColumnRule.Type.INTEGER || rule.type() == ColumnRule.Type.NUMBER)
+                && (min == null || min.against(ZERO) <= 0)
+                && max == null
+                && choices == null
+                && rule.maxLength() == null;
+        int mostPoints = rule.type() == ColumnRule.Type.NUMBER ? 1 : 0;
+        byte[] text = rows.text();
+        for (int row = first; row < end; row++) {
+            int from = rows.start(row, field);
+            int to = rows.end(row, field);
+            if (!(passesUnsigned && Decimal.isShortAndUnsigned(text, from, to, mostPoints))
+                    && brokenBy(text, from, to) != null) {
+                return row;
+            }
+        }
+        return end;
     }
 
     /** The name of the first rule that a cell breaks, or null. */

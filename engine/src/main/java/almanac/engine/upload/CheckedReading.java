@@ -121,13 +121,11 @@ final class CheckedReading<T> implements RowParser.Reading<T> {
         }
 
         private int firstBreaking(CellCheck check, Chunk rows, int field, int end) {
-            for (int row = 0; row < end; row++) {
-                if (check.brokenBy(rows.text(), rows.start(row, field), rows.end(row, field)) != null
-                        && !isDeletion(rows, row)) {
-                    return row;
-                }
+            int row = check.nextBreaking(rows, field, 0, end);
+            while (row < end && isDeletion(rows, row)) {
+                row = check.nextBreaking(rows, field, row + 1, end);
             }
-            return end;
+            return row;
         }
 
         private boolean isDeletion(Chunk rows, int row) {

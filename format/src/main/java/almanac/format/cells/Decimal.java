@@ -2,6 +2,7 @@ package almanac.format.cells;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.format.bytes.Words;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,30 @@ public final class Decimal {
         exponent = first <= point ? point - first : point + 1 - first;
         isInteger = point == to;
         return end == to || readExponent(to);
+    }
+
+    /**
+     * Whether it is up to 16 bytes of digits, with at most so many points among them. That is quicker to see than to {@link #read} it.
+     * The array has 16 bytes from the start on.
+     */
+    public static boolean isShortAndUnsigned(byte[] bytes, int from, int to, int mostPoints) {
+        int length = to - from;
+        long first = Words.get(bytes, from);
+        long second = Words.get(bytes, from + Long.BYTES);
+        long othersOfFirst = nonDigits(first) & Words.firstBytes(length);
+        long othersOfSecond = nonDigits(second) & Words.firstBytes(length - Long.BYTES);
+        int others = Long.bitCount(othersOfFirst) + Long.bitCount(othersOfSecond);
+        long points = '.' * Words.ONES;
+        return (((first ^ points) & (othersOfFirst * 0xff)) | ((second ^ points) & (othersOfSecond * 0xff))) == 0
+                && others <= mostPoints
+                && others < length
+                && length <= 2 * Long.BYTES;
+    }
+
+    /** A 1 in each such byte. */
+    private static long nonDigits(long word) {
+        long values = word ^ ('0' * Words.ONES);
+        return ((((values & (0x7f * Words.ONES)) + (0x80 - 10) * Words.ONES) | values) >>> 7) & Words.ONES;
     }
 
     /** Whether it was written as a sign and digits alone. */

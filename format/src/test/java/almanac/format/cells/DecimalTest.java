@@ -1,5 +1,6 @@
 package almanac.format.cells;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -33,6 +34,24 @@ class DecimalTest {
         for (int at = 1; at < numbers.size(); at++) {
             assertOrder(numbers.get(at - 1), numbers.get(at));
             assertOrder(numbers.get(at), numbers.get(random.nextInt(at)));
+        }
+    }
+
+    @Test
+    void seesShortUnsignedNumbersWhateverFollowsThem() {
+        Random random = new Random(2);
+        for (int tries = 0; tries < 50_000; tries++) {
+            byte[] bytes = new byte[20];
+            for (int at = 0; at < bytes.length; at++) {
+                int kind = random.nextInt(16);
+                bytes[at] = (byte) (kind == 0 ? random.nextInt() : kind == 1 ? '.' : '0' + random.nextInt(10));
+            }
+            int length = random.nextInt(19);
+            String text = new String(bytes, 1, length, ISO_8859_1);
+            assertThat(Decimal.isShortAndUnsigned(bytes, 1, 1 + length, 0)).isEqualTo(text.matches("[0-9]{1,16}"));
+            assertThat(Decimal.isShortAndUnsigned(bytes, 1, 1 + length, 1))
+                    .isEqualTo(
+                            text.matches("[0-9.]{1,16}") && NUMBER.matcher(text).matches());
         }
     }
 
