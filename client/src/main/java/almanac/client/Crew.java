@@ -2,8 +2,10 @@ package almanac.client;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ final class Crew {
         private final long startNanos = System.nanoTime();
         private final boolean isTrial;
         private final BooleanSupplier hasLeft;
+        private long savedInNanos;
 
         private Turn(HttpNode builder, long bytes, BooleanSupplier hasLeft) {
             this.hasLeft = hasLeft;
@@ -56,16 +59,14 @@ final class Crew {
     private final List<Turn> inHand = new ArrayList<>();
     private final Set<HttpNode> slow = new HashSet<>();
 
-    /** How long each builder took for its last part, and the bytes of that. */
-    private final long[] lastNanos;
+    /** Of the parts that each builder has saved, the one that began last. */
+    private final Map<HttpNode, Turn> lastSaved = new HashMap<>();
 
-    private final long[] lastBytes;
     private int next;
 
     Crew(List<HttpNode> builders) {
         this.builders = builders;
-        this.lastNanos = new long[builders.size()];
-        this.lastBytes = new long[builders.size()];
+
         this.probed = CompletableFuture.allOf(builders.stream()
                         .filter(HttpNode::isSuspect)
                         .map(HttpNode::probe)
@@ -90,8 +91,8 @@ final class Crew {
             slow.remove(turn.builder);
         }
         if (isSaved && turn.bytes > 0) {
-            lastNanos[builders.indexOf(turn.builder)] = System.nanoTime() - turn.startNanos;
-            lastBytes[builders.indexOf(turn.builder)] = turn.bytes;
+            turn.savedInNanos = System.nanoTime() - turn.startNanos;
+            lastSaved.merge(turn.builder, turn, (was, same) -> was.startNanos - turn.startNanos > 0 ? was : turn);
         }
     }
 
@@ -99,26 +100,31 @@ final class Crew {
     private synchronized boolean isOverdue(Turn turn, long leastNanos) {
         long now = System.nanoTime();
         long tookNanos = now - turn.startNanos;
-        int quicker = 0;
         int others = 0;
-        for (int at = 0; at < builders.size() && turn.bytes > 0 && tookNanos > leastNanos; at++) {
-            HttpNode other = builders.get(at);
+        int quicker = 0;
+        int overtaking = 0;
+        for (HttpNode other : builders) {
             if (!other.equals(turn.builder) && isAble(other)) {
                 others++;
-                double usualNanos = lastBytes[at] == 0
-                        ? Double.MAX_VALUE
-                        : lastNanos[at] * Math.max(1, (double) turn.bytes / lastBytes[at]);
-                boolean isMoving = inHand.stream()
-                        .noneMatch(own -> own.builder.equals(other) && now - own.startNanos > tookNanos / 2);
-                quicker += isMoving && tookNanos > OVERDUE_FACTOR * usualNanos ? 1 : 0;
+                Turn last = lastSaved.get(other);
+                if (last != null
+                        && turn.bytes > 0
+                        && tookNanos > leastNanos
+                        && tookNanos
+                                > OVERDUE_FACTOR * last.savedInNanos * Math.max(1, (double) turn.bytes / last.bytes)) {
+                    boolean isMoving = inHand.stream()
+                            .noneMatch(own -> own.builder.equals(other) && now - own.startNanos > tookNanos / 2);
+                    quicker += isMoving ? 1 : 0;
+                    // Every builder may have a few parts that wait for slow store nodes. A new attempt gets others.
+                    overtaking += isMoving || last.startNanos - turn.startNanos > 0 ? 1 : 0;
+                }
             }
         }
-        boolean isOverdue = 2 * quicker > others;
-        if (isOverdue) {
+        if (2 * quicker > others) {
             slow.add(turn.builder);
         }
         // While other parts are leaving, sending this one again would only hold them up.
-        return isOverdue
+        return 2 * overtaking > others
                 && (!turn.hasLeft.getAsBoolean() || inHand.stream().allMatch(other -> other.hasLeft.getAsBoolean()));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.client.FakeHttpNode.Answer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -101,6 +102,27 @@ class CrewTest {
         }
 
         assertThat(upload.putPart(1, PART).required("part").asLong()).isOne();
+    }
+
+    @Test
+    void partThatLaterOnesHavePassedStartsOverThoughEveryBuilderHasSuchAPart() throws InterruptedException {
+        Connections unused = new Connections(null);
+        unused.close();
+        Crew crew = new Crew(List.of(new HttpNode(unused, first.url()), new HttpNode(unused, second.url())));
+        List<Crew.Turn> turns = Stream.generate(() -> Objects.requireNonNull(crew.take(1, () -> true, List.of())))
+                .limit(2)
+                .toList();
+        Thread.sleep(1);
+        assertThat(turns).noneMatch(turn -> turn.isOverdue(0));
+
+        turns.forEach(each ->
+                Objects.requireNonNull(crew.take(1, () -> true, List.of())).end(true));
+
+        while (!turns.get(0).isOverdue(0)) {
+            Thread.sleep(1);
+        }
+        crew.take(1, () -> false, List.of());
+        assertThat(turns.get(0).isOverdue(0)).as("while another is leaving").isFalse();
     }
 
     private void costsOnePart(Answer fault) {

@@ -14,6 +14,9 @@ final class BulkPace {
     /** A write has stalled if it took this much longer than twice the usual. An edit makes several in a row. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
+    /** Each thread that a prompt write passes may wake as late as a slice has. That is no stall of the disk. */
+    private static final int WAKE_UPS = 4;
+
     private static final double CUT = 0.7;
 
     /** The rate is back where it was after four fifths of this, and 256 times as high after twice this. */
@@ -37,15 +40,18 @@ final class BulkPace {
     private long usualNanos;
     private double recentRate;
     private long recentAtNanos;
+    private double worstLateNanos;
+    private long wokeNanos;
 
     BulkPace(long nowNanos) {
         stallEndNanos = nowNanos - FORGOTTEN_NANOS;
         recentAtNanos = nowNanos;
+        wokeNanos = nowNanos;
     }
 
     synchronized void promptWriteEnded(long startNanos, long nowNanos) {
         long tookNanos = nowNanos - startNanos;
-        boolean stalled = tookNanos > STALL_NANOS + 2 * usualNanos;
+        boolean stalled = tookNanos > STALL_NANOS + 2 * usualNanos + WAKE_UPS * lateNanos(nowNanos);
         double rate = recentRate(startNanos);
         if (rate < LEAST_BYTES_PER_SECOND / 2) {
             usualNanos += (tookNanos - usualNanos) / 64;
@@ -78,6 +84,12 @@ final class BulkPace {
         return waitNanos;
     }
 
+    /** A slice that had to wait has woken. */
+    synchronized void woke(long dueNanos, long nowNanos) {
+        worstLateNanos = Math.max(lateNanos(nowNanos), (double) (nowNanos - dueNanos));
+        wokeNanos = nowNanos;
+    }
+
     /** A slow disk must not have more than a moment's worth ahead of a prompt write either. */
     synchronized long mostSliceBytes(long nowNanos) {
         return (long) (limit(nowNanos) / SLICES_PER_SECOND);
@@ -91,6 +103,10 @@ final class BulkPace {
             return cutRate;
         }
         return cutRate * Math.pow(2, doublings);
+    }
+
+    private double lateNanos(long nowNanos) {
+        return worstLateNanos * Math.exp((double) (wokeNanos - nowNanos) / FORGOTTEN_NANOS);
     }
 
     /** Bytes a second, over about the last half second. */

@@ -56,6 +56,7 @@ final class BulkSyncs {
             long dueNanos = System.nanoTime() + pace.book(bytes, System.nanoTime());
             for (long left; (left = dueNanos - System.nanoTime()) > 0; ) {
                 LockSupport.parkNanos(left);
+                pace.woke(dueNanos, System.nanoTime());
             }
         }
         int permits = isQuiet() ? 1 : QUIET_FACTOR;

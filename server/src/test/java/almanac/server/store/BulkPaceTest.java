@@ -15,6 +15,18 @@ class BulkPaceTest {
     private long promptMillis = 2;
 
     @Test
+    void machineWhoseThreadsWakeLateIsNotTakenForASlowDisk() {
+        long milli = 1_000_000;
+        BulkPace starved = new BulkPace(0);
+        for (long at = 0; at < 5000 * milli; at += 100 * milli) {
+            starved.book(10 << 20, at);
+            starved.woke(at - 20 * milli, at);
+            starved.promptWriteEnded(at, at + 70 * milli);
+        }
+        assertThat(starved.mostSliceBytes(5000 * milli)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void cappedDiskSeldomStallsAndIsStillMostlyUsed() {
         for (int cap : new int[] {400, 100, 20}) {
             play(cap, 1000, 3);
