@@ -30,6 +30,9 @@ public final class GzipStream implements AutoCloseable {
     /** In less input, a block seldom starts. */
     private static final int LEAST_RANGE_BYTES = 16 << 10;
 
+    /** Usual blocks are shorter. Data that is only stored has none to find, and takes longer to search than to copy. */
+    private static final int MOST_SEARCHED_BYTES = 128 << 10;
+
     private static final int MOST_OUTPUTS = 32;
 
     /** The decoder began at the position {@code start}. */
@@ -148,11 +151,12 @@ public final class GzipStream implements AutoCloseable {
 
     /** Runs on any thread. */
     private Optional<Guess> guess(Piece piece, int from, int to) {
-        return Optional.ofNullable(Inflation.search(piece, from, to)).map(found -> {
-            Guess guess = new Guess(found.position(), found, inflaters.borrow());
-            found.fill(guess.stretch(), Byte.SIZE * (piece.start() + to));
-            return guess;
-        });
+        return Optional.ofNullable(Inflation.search(piece, from, Math.min(to, from + MOST_SEARCHED_BYTES)))
+                .map(found -> {
+                    Guess guess = new Guess(found.position(), found, inflaters.borrow());
+                    found.fill(guess.stretch(), Byte.SIZE * (piece.start() + to));
+                    return guess;
+                });
     }
 
     /** Takes a guess, drops one, or decodes up to the next. False if nothing can be done. */
