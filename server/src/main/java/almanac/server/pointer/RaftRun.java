@@ -1,5 +1,9 @@
 package almanac.server.pointer;
 
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import java.util.concurrent.Executor;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
@@ -83,7 +87,7 @@ final class RaftRun implements AutoCloseable {
         RaftGate gate =
                 new RaftGate(cluster.secretFile()::accepted, image.position().groupId(), node.id());
         Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate));
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate).callExecutor(RaftRun::executorOf));
         if (cluster.usesTls()) {
             TlsFiles files = TlsFiles.of(cluster, node.host());
             GrpcConfigKeys.TLS.setConf(
@@ -120,6 +124,11 @@ final class RaftRun implements AutoCloseable {
         this.startedNanos = System.nanoTime();
     }
 
+    /** An append only queues its entries for the log's writer, so it needs no other thread than its socket's. */
+    private static @Nullable Executor executorOf(ServerCall<?, ?> call, Metadata headers) {
+        return "appendEntries".equals(call.getMethodDescriptor().getBareMethodName()) ? Runnable::run : null;
+    }
+
     /** Commits an entry and returns its outcome. A repeat of a recent call gets the first one's outcome. */
     CompletableFuture<byte[]> submit(UUID client, long call, byte[] entry) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
@@ -131,7 +140,8 @@ final class RaftRun implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {
-            return server.submitClientRequestAsync(request)
+            // The server would hand it to a thread of its own, and wait for that.
+            return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request)
                     .thenCompose(reply -> reply.isSuccess()
                             ? CompletableFuture.completedFuture(
                                     reply.getMessage().getContent().toByteArray())

@@ -40,8 +40,6 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
         GrpcConfigKeys.Server.setHost(properties, node.listenHost());
         GrpcConfigKeys.Server.setPort(properties, requireNonNull(node.raftPort()));
-        RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
-        RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
 
         Rpc.setTimeoutMin(properties, millis(electionMillis));
         // This is how long a candidate may wait for its votes, and a leader for its followers. Starved members need

@@ -52,31 +52,9 @@ final class SyncedAppends {
                 @Override
                 public LogAppender newLogAppender(
                         RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
-                    return new PledgingAppender(leader, state, follower);
+                    return new Appender(leader, state, follower);
                 }
             };
-        }
-    }
-
-    /** A leader's own log counts toward a commit, and a follower may hear of that before the leader applies it. */
-    private static final class PledgingAppender extends GrpcLogAppender {
-        PledgingAppender(RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
-            super(leader, state, follower);
-        }
-
-        @Override
-        public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
-                throws RaftLogIOException {
-            AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-            if (request != null) {
-                Pledge pledge = machineOf(getServer()).pledge();
-                pledge.enter(request.getLeaderTerm());
-                TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
-                if (committed != null) {
-                    pledge.hold(committed.getTerm(), committed.getIndex());
-                }
-            }
-            return request;
         }
     }
 
