@@ -196,7 +196,17 @@ public final class Lookups {
                 : copies.whileShortOf(lookup.table(), lookup.minVersion());
         return early == null
                 ? begin(lookup, allowance, arrivalMillis)
-                : early.thenCompose(_ -> begin(lookup, allowance, arrivalMillis));
+                : early.thenCompose(_ -> afterWait(lookup, allowance, arrivalMillis));
+    }
+
+    /** The version has nearly always come by now, and then the fast path will do. */
+    private CompletableFuture<Answer> afterWait(Lookup lookup, Supplier<Allowance> allowance, long arrivalMillis) {
+        Answer answer = tryHere(lookup.table(), lookup.keys(), lookup.minVersion());
+        if (answer == null) {
+            return begin(lookup, allowance, arrivalMillis);
+        }
+        Allowance room = allowance.get();
+        return CompletableFuture.completedFuture(room.keep(lookup.table(), answer, room.charge::add));
     }
 
     private CompletableFuture<Answer> begin(Lookup lookup, Supplier<Allowance> allowance, long arrivalMillis) {

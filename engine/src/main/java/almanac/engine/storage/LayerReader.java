@@ -54,20 +54,19 @@ public final class LayerReader {
             return found;
         }
         // Starts all the small reads at once, so that a cold table costs one round trip and not one a layer.
+        List<@Nullable CompletableFuture<byte[]>> small = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             FileRef first = layer.files().files().getFirst();
-            if (layer.files().partitionBits() == 0 && files.isSmall(first)) {
-                files.read(first, lane);
-            }
+            small.add(layer.files().partitionBits() == 0 && files.isSmall(first) ? files.read(first, lane) : null);
         }
         List<Key> open = new ArrayList<>(keys);
         Collections.sort(open);
         // Edits wait on the prompt lane, so it probes all layers at once, though a newer one may make a read needless.
         List<Probe> probes = new ArrayList<>();
-        for (Layer layer : layers) {
-            findIn(layer, open, lane, probes, found);
-            if (lane == Lane.BULK
-                    || probes.stream().allMatch(probe -> probe.value().isDone())) {
+        for (int index = 0; index < layers.size() && !open.isEmpty(); index++) {
+            findIn(layers.get(index), small.get(index), open, lane, probes, found);
+            if (!probes.isEmpty() && (lane == Lane.BULK
+                    || probes.stream().allMatch(probe -> probe.value().isDone()))) {
                 settle(probes, found);
                 open.removeIf(found::containsKey);
             }
@@ -87,15 +86,16 @@ public final class LayerReader {
         return new MergeCursor(fragments, hash, slice);
     }
 
-    /** The keys are sorted, so those of one file are adjacent. */
-    private void findIn(Layer layer, List<Key> keys, Lane lane, List<Probe> probes, Map<Key, Value> found) {
+    /** The keys are sorted, so those of one file are adjacent. {@code only} is the read of a layer of one small file. */
+    private void findIn(Layer layer, @Nullable CompletableFuture<byte[]> only, List<Key> keys, Lane lane, List<Probe> probes, Map<Key, Value> found) {
         for (int from = 0, to = 0; from < keys.size(); from = to) {
             FileRef file = layer.files().fileFor(keys.get(from).hash());
+            to = layer.files().partitionBits() == 0 ? keys.size() : to;
             while (to < keys.size()
                     && layer.files().fileFor(keys.get(to).hash()).equals(file)) {
                 to++;
             }
-            KeyedFile whole = files.isSmall(file) ? KeyedFile.of(scheduler.await(files.read(file, lane))) : null;
+            KeyedFile whole = files.isSmall(file) ? KeyedFile.of(scheduler.await(only != null ? only : files.read(file, lane))) : null;
             for (Key key : keys.subList(from, to)) {
                 if (whole == null) {
                     CompletableFuture<byte @Nullable []> value = probe(layer, file, key, lane);

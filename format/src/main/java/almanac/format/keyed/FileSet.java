@@ -47,12 +47,15 @@ public record FileSet(List<FileRef> files) {
     }
 
     public FileSet map(UnaryOperator<FileRef> move) {
-        if (isEmpty()) {
-            return this;
+        List<FileRef> moved = null;
+        for (int index = 0; index < files.size(); index++) {
+            FileRef file = move.apply(files.get(index));
+            if (!file.equals(files.get(index))) {
+                moved = moved != null ? moved : new ArrayList<>(files);
+                moved.set(index, file);
+            }
         }
-        List<FileRef> moved = new ArrayList<>(files);
-        moved.replaceAll(move);
-        return moved.equals(files) ? this : new FileSet(moved);
+        return moved == null ? this : new FileSet(moved);
     }
 
     public void encode(Encoder out) {

@@ -1,5 +1,6 @@
 package almanac.format.keyed;
 
+import static java.util.Objects.requireNonNull;
 import static almanac.format.bytes.LittleEndian.INT;
 import static almanac.format.bytes.LittleEndian.LONG;
 import static almanac.format.bytes.LittleEndian.LONGS;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * for the bytes.
  */
 public final class KeyedFile {
+    private static final int CACHE_LINE_BYTES = 64;
+
     private volatile MemorySegment bytes;
 
     private final @Nullable Pages pages;
@@ -77,6 +80,38 @@ public final class KeyedFile {
         bytes = same;
     }
 
+    boolean isOnHeap() {
+        return array != null && pages == null;
+    }
+
+    /**
+     * Loads a file on the heap ahead of a lookup of so many keys: all of it if they would read much of it anyway, and else its start.
+     * The result means nothing; a caller keeps it so that the compiler keeps the loads.
+     */
+    public int loadAhead(int keys) {
+        byte[] heap = requireNonNull(array);
+        int sum = heap[0];
+        if (isLoadedAhead(keys)) {
+            for (int at = heap.length - 1; at > 0; at -= CACHE_LINE_BYTES) {
+                sum += heap[at];
+            }
+        }
+        return sum;
+    }
+
+    /** Whether {@link #loadAhead} loads all of it. */
+    public boolean isLoadedAhead(int keys) {
+        return array != null && array.length <= 2L * CACHE_LINE_BYTES * (keys + 1);
+    }
+
+    public byte byteAt(int position) {
+        return array != null ? array[position] : byteAt(bytes, position);
+    }
+
+    private int intAt(int position) {
+        return array != null ? (int) LittleEndian.INTS.get(array, position) : bytes.get(INT, position);
+    }
+
     boolean isOnDisk() {
         return pages != null && pages.isOnDisk();
     }
@@ -86,7 +121,9 @@ public final class KeyedFile {
     }
 
     public byte @Nullable [] get(long hash, byte[] key) {
-        return valueIn(records(hash, hash), key);
+        return layout.filterWords() > 0 && passes(FileLayout.filterMask(hash), filterWord(hash)) == 0
+                ? null
+                : valueIn(records(hash, hash), key);
     }
 
     /** The checked records of the buckets that cover a range of hashes. */
@@ -107,8 +144,8 @@ public final class KeyedFile {
     /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
     long filterWord(long hash) {
         int offset = layout.filterOffset(layout.filterSlot(hash));
-        long word = bytes.get(LONG, offset);
-        layout.checkWord(offset, word, bytes.get(INT, offset + Long.BYTES));
+        long word = array != null ? (long) LONGS.get(array, offset) : bytes.get(LONG, offset);
+        layout.checkWord(offset, word, intAt(offset + Long.BYTES));
         return word;
     }
 
@@ -148,14 +185,18 @@ public final class KeyedFile {
     /** The span of the hash's bucket. It lies within the file, but only {@link #copyBucket} shows that it is right. */
     public long bucketSpan(long hash) {
         int entry = layout.indexOffset(layout.bucket(hash));
-        return layout.recordsSpan(bytes.get(INT, entry), bytes.get(INT, entry + FileLayout.INDEX_ENTRY_BYTES));
+        return layout.recordsSpan(intAt(entry), intAt(entry + FileLayout.INDEX_ENTRY_BYTES));
     }
 
     public void copyBucket(long hash, long bucketSpan, byte[] target, int position) {
         int entry = layout.indexOffset(layout.bucket(hash));
-        MemorySegment.copy(
+        if (array != null) {
+            System.arraycopy(array, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
+        } else {
+            MemorySegment.copy(
                 bytes, ValueLayout.JAVA_BYTE, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
-        layout.checkBucket(entry, bytes.get(INT, entry + Integer.BYTES), target, position, Span.length(bucketSpan));
+        }
+        layout.checkBucket(entry, intAt(entry + Integer.BYTES), target, position, Span.length(bucketSpan));
     }
 
     /** Searches the records between two offsets, and returns the span of the key's value or {@link Span#ABSENT}. */

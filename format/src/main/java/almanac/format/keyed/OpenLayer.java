@@ -1,12 +1,21 @@
 package almanac.format.keyed;
 
+import org.jspecify.annotations.Nullable;
 import almanac.format.cells.KeyHash;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** A layer whose files are all in memory or mapped. */
-public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
+/**
+ * A layer whose files are all in memory or mapped.
+ *
+ * @param onHeap its only file, if that is on the heap, as most of a busy table's are
+ */
+public record OpenLayer(Layer.Kind kind, KeyedFile[] files, @Nullable KeyedFile onHeap) {
+    public OpenLayer(Layer.Kind kind, KeyedFile[] files) {
+        this(kind, files, files.length == 1 && files[0].isOnHeap() ? files[0] : null);
+    }
+
     public static OpenLayer of(Layer layer, Function<FileRef, KeyedFile> open) {
         List<FileRef> refs = layer.files().files();
         KeyedFile[] files = new KeyedFile[refs.size()];
@@ -15,7 +24,7 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
     }
 
     public KeyedFile fileFor(long hash) {
-        return files[KeyHash.partition(hash, Integer.numberOfTrailingZeros(files.length))];
+        return onHeap != null ? onHeap : files[KeyHash.partition(hash, Integer.numberOfTrailingZeros(files.length))];
     }
 
     /**
@@ -23,8 +32,8 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
      * branch depends on a filter, so the reads overlap.
      */
     public int sift(long[] hashes, long[] masks, int keys, int[] passed) {
-        if (files.length == 1 && keys > 0) {
-            return files[0].sift(hashes, masks, keys, passed);
+        if ((onHeap != null || files.length == 1) && keys > 0) {
+            return fileFor(0).sift(hashes, masks, keys, passed);
         }
         // The first two loops only load the words, so that the misses overlap.
         for (int index = 0; index < keys; index++) {
@@ -44,6 +53,9 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
 
     /** Waits until what a lookup of the first so many hashes will read is in memory. */
     public void fetch(long[] hashes, int keys) {
+        if (onHeap != null) {
+            return;
+        }
         for (KeyedFile file : files) {
             if (file.isOnDisk()) {
                 DiskReads.fetch(this, hashes, keys);

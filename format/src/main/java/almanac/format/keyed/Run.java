@@ -66,9 +66,11 @@ public record Run(FileSet inserts, FileSet deletes, long newest) {
         return files;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A set of which no file moves is returned as it is.
     public Run map(UnaryOperator<FileRef> move) {
-        Run moved = new Run(inserts.map(move), deletes.map(move), newest);
-        return moved.equals(this) ? this : moved;
+        FileSet movedInserts = inserts.map(move);
+        FileSet movedDeletes = deletes.map(move);
+        return movedInserts == inserts && movedDeletes == deletes ? this : new Run(movedInserts, movedDeletes, newest);
     }
 
     public void encode(Encoder out) {

@@ -68,13 +68,29 @@ final class Probe {
         long[] masks = FileLayout.filterMasks(hashes);
         int[] candidates = new int[openCount];
         long[] buckets = new long[Math.min(openCount, KEYS_PER_PASS)];
+        loadAhead(layers);
         for (OpenLayer layer : layers) {
+            if (openCount == 0) {
+                return;
+            }
             layer.fetch(hashes, openCount);
             int count = layer.sift(hashes, masks, openCount, candidates);
             if (count > 0 && search(layer, candidates, count, buckets)) {
                 dropDecided(candidates[0], masks);
             }
         }
+    }
+
+    /** A busy table has a dozen small layers, whose cache misses would otherwise come one after another. */
+    private void loadAhead(OpenLayer[] layers) {
+        int sum = 0;
+        for (OpenLayer layer : layers) {
+            sum += layer.onHeap() == null ? 0 : layer.onHeap().layout().rows() + layer.onHeap().byteAt(0);
+        }
+        for (OpenLayer layer : layers) {
+            sum += layer.onHeap() == null ? 0 : layer.onHeap().loadAhead(hashes.length);
+        }
+        loaded += sum;
     }
 
     void base(OpenLayer base) {
@@ -172,9 +188,11 @@ final class Probe {
 
     /** Finds the spans of some candidates' buckets, and loads them. */
     private void loadBuckets(OpenLayer layer, int[] candidates, int from, int count, long[] buckets) {
-        if (count == 1) {
-            long hash = hashes[candidates[from]];
-            buckets[0] = layer.fileFor(hash).bucketSpan(hash);
+        if (count == 1 || (layer.kind() != Layer.Kind.BASE && layer.onHeap() != null && layer.onHeap().isLoadedAhead(hashes.length))) {
+            for (int one = 0; one < count; one++) {
+                long hash = hashes[candidates[from + one]];
+                buckets[one] = layer.fileFor(hash).bucketSpan(hash);
+            }
             return;
         }
         KeyedFile[] files = new KeyedFile[count];
@@ -197,7 +215,7 @@ final class Probe {
         int sum = 0;
         for (int index = 0; index < files.length; index++) {
             long span = buckets[index];
-            sum += KeyedFile.byteAt(files[index].bytes(), Span.start(span) + (Span.length(span) >> 1) * halves);
+            sum += files[index].byteAt(Span.start(span) + (Span.length(span) >> 1) * halves);
         }
         loaded += sum;
     }

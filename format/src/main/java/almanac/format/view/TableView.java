@@ -63,7 +63,7 @@ public final class TableView {
         runs = layers.subList(0, layers.size() - (base == null ? 0 : 1)).toArray(new OpenLayer[0]);
         boolean anyMapped = rows != null;
         for (OpenLayer layer : layers) {
-            anyMapped |= layer.files()[0].bytes().isMapped();
+            anyMapped |= layer.onHeap() == null && layer.files()[0].bytes().isMapped();
         }
         mapped = anyMapped;
     }
