@@ -44,11 +44,8 @@ final class AskedTables {
     @Nullable
     AskedTable startOf(byte[] bytes, int from, int length) {
         AskedTable last = slots[lastSlot];
-        if (last != null && last.name != null) {
-            int end = from + last.spelling.length;
-            if (end < from + length && bytes[end] == ':' && Bytes.areAt(last.spelling, bytes, from)) {
-                return last;
-            }
+        if (last != null && last.starts(bytes, from, length)) {
+            return last;
         }
         boolean hasSlash = false;
         for (int at = from; at < from + length; at++) {

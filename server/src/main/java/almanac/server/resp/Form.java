@@ -52,6 +52,10 @@ enum Form {
         return hasFields() ? 1 : command.count() - firstKey();
     }
 
+    boolean endsWithOnlyKey(RespParser command) {
+        return command.count() == firstKey() + 1;
+    }
+
     boolean hasFields() {
         return this == HGET || this == HMGET;
     }

@@ -8,13 +8,13 @@ final class Meter {
     private int keys;
     private int hits;
 
-    void command(Tally of, long nanos) {
+    void commands(Tally of, int count, long nanos) {
         if (nanos != nanosOfEach || !of.equals(tally)) {
             flush();
             tally = of;
             nanosOfEach = nanos;
         }
-        commands++;
+        commands += count;
     }
 
     void keys(Tally of, int asked, int found) {

@@ -18,6 +18,9 @@ final class ReadReplies {
     /** What {@link #write} returns once a reply is whole. */
     static final int DONE = -1;
 
+    /** The items before the rows in the reply to a {@code LOOKUP}. */
+    private static final long LABELS = 3;
+
     private final RespWriter out;
     private final Meter meter;
     private Encoder json = new Encoder();
@@ -56,10 +59,39 @@ final class ReadReplies {
         return item < items ? item : DONE;
     }
 
+    /**
+     * Writes and counts about a slice of the replies to commands that are {@linkplain Reads#isLikeLast like} one that has just been
+     * answered. Returns the first that it leaves.
+     */
+    int writeLike(Reads reads, int first, long nanos) {
+        Read read = reads.commands.get(first);
+        Part part = reads.partOf(read.firstKey());
+        Answer answer = part.answer;
+        if (answer == null) {
+            return first;
+        }
+        Labels labels = part.labels();
+        int columns = answer.schema().columns().size();
+        int firstPlace = reads.placeOf(read.firstKey());
+        int count = 0;
+        for (int end = out.size() + Turn.SLICE_BYTES; out.size() < end && reads.isLikeLast(first + count); count++) {
+            if (read.form() == Form.LOOKUP) {
+                out.head('*', LABELS + 1);
+                labels.writeOfLookup(out);
+                row(part.keys(), answer, firstPlace + count, columns, read.resp3());
+            } else {
+                write(reads, reads.commands.get(first + count), 0);
+            }
+        }
+        meter.commands(part.table.tally, count, nanos);
+        meter.keys(part.table.tally, count, answer.rows().countFound(firstPlace, firstPlace + count));
+        return first + count;
+    }
+
     /** Once for each command, when its reply is whole. */
     void count(Reads reads, Read read, long nanos) {
         Part first = reads.partOf(read.firstKey());
-        meter.command(first.table.tally, nanos);
+        meter.commands(first.table.tally, 1, nanos);
         Part failed = failedPart(reads, read);
         if (failed != null) {
             failed.table.tally.refused(requireNonNull(failed.problem).code());
@@ -103,7 +135,7 @@ final class ReadReplies {
 
     private void head(Reads reads, Read read, int items) {
         if (read.form() == Form.LOOKUP) {
-            out.head('*', 3L + items);
+            out.head('*', LABELS + items);
             reads.partOf(read.firstKey()).labels().writeOfLookup(out);
         } else if (read.form() == Form.MGET || read.form() == Form.HMGET) {
             out.head('*', items);
@@ -115,18 +147,20 @@ final class ReadReplies {
         Answer answer = requireNonNull(part.answer);
         Keys keys = part.keys();
         int columns = answer.schema().columns().size();
-        int keyIndex = answer.schema().keyIndex();
-        Rows rows = answer.rows();
         int end = out.size() + Turn.SLICE_BYTES;
         int item = firstItem;
         do {
-            if (rows.found(firstPlace + item)) {
-                out.row(keys, rows, firstPlace + item, columns, keyIndex);
-            } else {
-                out.nil(resp3);
-            }
+            row(keys, answer, firstPlace + item, columns, resp3);
         } while (++item < items && out.size() < end);
         return item;
+    }
+
+    private void row(Keys keys, Answer answer, int place, int columns, boolean resp3) {
+        if (answer.rows().found(place)) {
+            out.row(keys, answer.rows(), place, columns, answer.schema().keyIndex());
+        } else {
+            out.nil(resp3);
+        }
     }
 
     private void item(Reads reads, Read read, int item) {

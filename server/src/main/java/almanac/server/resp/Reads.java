@@ -33,7 +33,17 @@ final class Reads {
             long minVersion,
             List<String> fields,
             int firstKey,
-            int endKey) {
+            int endKey,
+            boolean isLikeLast) {
+        Read(RespConnection asker, Grant grant, Form form, boolean resp3, long minVersion, List<String> fields, int firstKey, int endKey) {
+            this(asker, grant, form, resp3, minVersion, fields, firstKey, endKey, false);
+        }
+
+        /** The same for the next key. */
+        private Read again() {
+            return new Read(asker, grant, form, resp3, minVersion, fields, endKey, endKey + 1, true);
+        }
+
         /** The same where so many keys before it are left out. */
         private Read without(int keys) {
             return new Read(asker, grant, form, resp3, minVersion, fields, firstKey - keys, endKey - keys);
@@ -163,6 +173,27 @@ final class Reads {
         added(part, to - from, at - size);
     }
 
+    /**
+     * Adds a command that is the last one again but for its last argument, if that is its only key, and of the same table. What was
+     * checked for the last holds for it. False if it must be added as any other.
+     */
+    boolean addLike(RespParser command) {
+        Read last = commands.getLast();
+        Part part = partOf(last.firstKey());
+        int from = command.start(command.count() - 1);
+        int length = command.length(command.count() - 1);
+        boolean namesTable = last.form() != Form.LOOKUP;
+        if (expectedBytes >= Turn.SLICE_BYTES
+                || !hasRoomFor(1, length)
+                || (namesTable && !part.table.starts(command.array(), from, length))) {
+            return false;
+        }
+        int prefix = namesTable ? part.table.spelling.length + 1 : 0;
+        addKey(part, command.array(), from + prefix, length - prefix);
+        commands.add(last.again());
+        return true;
+    }
+
     private void added(Part part, int keys, int bytes) {
         size += bytes;
         keyCount += keys;
@@ -190,6 +221,11 @@ final class Reads {
             part.bytes -= size - keyStart(keyCount);
             size = keyStart(keyCount);
         }
+    }
+
+    /** Whether there is such a command, which came by {@link #addLike}. */
+    boolean isLikeLast(int command) {
+        return command < commands.size() && commands.get(command).isLikeLast();
     }
 
     Part partOf(int key) {

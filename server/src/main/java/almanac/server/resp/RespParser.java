@@ -1,5 +1,6 @@
 package almanac.server.resp;
 
+import almanac.format.bytes.Span;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.AlmanacException;
@@ -93,6 +94,31 @@ final class RespParser {
                 return false;
             }
         }
+        return true;
+    }
+
+    /**
+     * Moves from a command to the next if that has all come, and differs only in its last argument, which is short. Both are within
+     * the limit of a client with a token. Much cheaper than {@link #next}, which takes whatever this doesn't.
+     */
+    boolean nextLike() {
+        int last = 2 * (count - 1);
+        if (last <= 0 || input[commandStart] != '*') {
+            return false;
+        }
+        int sameBytes = spans[last - 2] + spans[last - 1] + 2;
+        if (sameBytes > Math.min(MAX_LINE_BYTES, limit - position)
+                || !Words.areEqual(input, commandStart, input, position, sameBytes)) {
+            return false;
+        }
+        long argument = shortBulk(input, position + sameBytes, limit);
+        if (argument == Span.ABSENT) {
+            return false;
+        }
+        commandStart = position;
+        spans[last] = Span.start(argument) - commandStart;
+        spans[last + 1] = Span.length(argument);
+        position = Span.start(argument) + Span.length(argument) + 2;
         return true;
     }
 
@@ -228,29 +254,38 @@ final class RespParser {
         int last = (int) Math.min(limit, (long) commandStart + maxBytes);
         int at = position;
         int next = count;
-        for (int most = Math.min(count + missing, found.length / 2);
-                next < most && at + SHORT_HEAD_BYTES <= last && in[at] == '$';
-                next++) {
-            int length = in[at + 1] - '0';
-            int second = in[at + 2] - '0';
-            int start = at + SHORT_HEAD_BYTES - 1;
-            if (length < 0 || length > 9) {
+        for (int most = Math.min(count + missing, found.length / 2); next < most; next++) {
+            long argument = shortBulk(in, at, last);
+            if (argument == Span.ABSENT) {
                 break;
             }
-            if (second >= 0 && second <= 9) {
-                length = 10 * length + second;
-                start++;
-            }
-            if (start + length + 2 > last || !isLineBreak(in, start - 2) || !isLineBreak(in, start + length)) {
-                break;
-            }
-            found[2 * next] = start - commandStart;
-            found[2 * next + 1] = length;
-            at = start + length + 2;
+            found[2 * next] = Span.start(argument) - commandStart;
+            found[2 * next + 1] = Span.length(argument);
+            at = Span.start(argument) + Span.length(argument) + 2;
         }
         missing -= next - count;
         count = next;
         position = at;
+    }
+
+    /** The span of such an argument at an offset, if it ends by {@code last}. */
+    private static long shortBulk(byte[] in, int at, int last) {
+        if (at + SHORT_HEAD_BYTES > last || in[at] != '$') {
+            return Span.ABSENT;
+        }
+        int length = in[at + 1] - '0';
+        int second = in[at + 2] - '0';
+        int start = at + SHORT_HEAD_BYTES - 1;
+        if (length < 0 || length > 9) {
+            return Span.ABSENT;
+        }
+        if (second >= 0 && second <= 9) {
+            length = 10 * length + second;
+            start++;
+        }
+        return start + length + 2 <= last && isLineBreak(in, start - 2) && isLineBreak(in, start + length)
+                ? Span.of(start, length)
+                : Span.ABSENT;
     }
 
     private boolean bulk(int maxBytes) {

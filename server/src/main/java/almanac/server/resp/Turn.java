@@ -110,6 +110,9 @@ final class Turn {
                     Reads alone = gathered.only(read, lookups, asker.mayRunNow());
                     alone.parts.forEach(part -> lookedAnew.add(new Asked(asker, part.table.name)));
                     asker.runAlone(alone);
+                } else if (gathered.isLikeLast(command) && asker.isKeepingUp()) {
+                    command = replies.writeLike(gathered, command, nowNanos - asker.arrivalNanos());
+                    asker.emitIfLarge();
                 }
             }
             if (!lookedAnew.isEmpty()) {
