@@ -49,6 +49,46 @@ class RespParserTest {
     }
 
     @Test
+    void likeCommandsComeOutAsTheyWouldOneByOne() {
+        int like = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            StringBuilder text = new StringBuilder();
+            for (int command = 0; command < 12; command++) {
+                String key = "k".repeat(random.nextInt(1 << random.nextInt(8)));
+                String word = random.nextInt(5) == 0 ? "GOT" : "GET";
+                text.append(random.nextInt(9) == 0
+                        ? word + " " + key + "\r\n"
+                        : "*2\r\n$3\r\n" + word + "\r\n$" + key.length() + "\r\n" + key + "\r\n");
+            }
+            byte[] stream = text.toString().getBytes(ISO_8859_1);
+            stream[random.nextInt(stream.length)] = (byte) "*$-09\r\n k".charAt(random.nextInt(9));
+            List<List<String>> commands = new ArrayList<>();
+            RespParser parser = new RespParser();
+            try {
+                for (int at = 0, piece; at < stream.length; at += piece) {
+                    piece = Math.min(stream.length - at, 1 + random.nextInt(200));
+                    parser.feed(Unpooled.wrappedBuffer(stream, at, piece));
+                    while (parser.next(RespParser.MAX_COMMAND_BYTES)) {
+                        for (commands.add(wordsOf(parser)); parser.nextLike(); like++) {
+                            commands.add(wordsOf(parser));
+                        }
+                    }
+                }
+            } catch (AlmanacException refusal) {
+                commands.add(List.of(refusal.code().name()));
+            }
+
+            assertThat(commands).as("seed " + seed).isEqualTo(parse(stream, () -> stream.length));
+        }
+        assertThat(like).isGreaterThan(SEEDS);
+    }
+
+    private static List<String> wordsOf(RespParser parser) {
+        return IntStream.range(0, parser.count()).mapToObj(parser::text).toList();
+    }
+
+    @Test
     void announcedLengthIsRefusedBeforeItsBytesCome() {
         String full = "$65536\r\n" + "k".repeat(65_536) + "\r\n";
         for (String start : List.of(
