@@ -30,6 +30,9 @@ public final class Limits {
     /** Work on up to this much is light: it holds up an event loop or the engine for well under a millisecond. */
     public static final int LIGHT_BYTES = 256 << 10;
 
+    /** More keys than this make a lookup heavy whatever their rows, since each may have to be read from the disk. */
+    public static final int LIGHT_KEYS = 1024;
+
     private Limits() {}
 
     /** Throws if an upload, or as much of it as has been seen, is too large. */

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Answers lookups from this node's copy, or from another node's if it has none. */
 public final class Lookups {
     public static final long MAX_WAIT_MILLIS = 2000;
-    /** More keys than this make a lookup heavy whatever their rows, since each may have to be read from the disk. */
-    public static final int LIGHT_KEYS = 1024;
-
     /** A shard that is out of reach holds up the lookups that were gathered with its keys for no longer than this. */
     private static final long TOGETHER_MILLIS = 250;
 

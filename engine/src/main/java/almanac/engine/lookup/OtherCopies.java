@@ -115,7 +115,7 @@ final class OtherCopies {
     }
 
     private boolean lacksRoom(Relayed.@Nullable Reply reply) {
-        return reply != null && reply.answer() == null && lookup.keys().count() <= Lookups.LIGHT_KEYS;
+        return reply != null && reply.answer() == null && lookup.keys().count() <= Limits.LIGHT_KEYS;
     }
 
     private @Nullable Answer heavy(List<String> holders) {

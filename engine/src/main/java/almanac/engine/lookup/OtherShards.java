@@ -1,5 +1,6 @@
 package almanac.engine.lookup;
 
+import almanac.engine.storage.ShardCall;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.admit.Charge;
@@ -64,7 +65,7 @@ final class OtherShards {
         if (partial.missing().count() == 0) {
             return completedFuture(Optional.ofNullable(partial.finish(new Rows(new byte[0], new long[0]))));
         }
-        ShardCall call = new ShardCall(table, seed, partial.set().id(), mostBytes, partial.missing());
+        ShardCall call = new ShardCall(table, seed, partial.set().id(), mostBytes, /* isOfLookup= */ true, partial.missing());
         Sharding sharding = node.holders().sharding(table, partial.set().shards());
         int[] shards = new int[call.keys().count()];
         Arrays.setAll(shards, key -> StripeSet.shardOf(partial.hash(key), sharding.count()));

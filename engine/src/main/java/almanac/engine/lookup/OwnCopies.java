@@ -73,7 +73,7 @@ final class OwnCopies {
 
     /** Reads a view on this thread. Null if the keys are many, a file can't be read, or the read might wait for the disk. */
     <T> @Nullable T ifAtHand(Copy copy, TableView view, Keys keys, BiFunction<TableView, Keys, @Nullable T> read) {
-        if (keys.count() > Lookups.LIGHT_KEYS) {
+        if (keys.count() > Limits.LIGHT_KEYS) {
             return null;
         }
         try {
@@ -207,7 +207,7 @@ final class OwnCopies {
         if (copy == null) {
             throw noCopy(table);
         }
-        if (keys.count() > Lookups.LIGHT_KEYS) {
+        if (keys.count() > Limits.LIGHT_KEYS) {
             var _ = viewAt(copy, minVersion);
             return null;
         }

@@ -1,5 +1,6 @@
 package almanac.engine.lookup;
 
+import almanac.engine.storage.ShardCall;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.admit.Budget;
@@ -41,6 +42,9 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
         if (rows != null) {
             return completedFuture(ShardCall.reply(rows));
         }
+        if (!call.isOfLookup()) {
+            return completedFuture(ShardCall.cannot());
+        }
         Charge charge = budget.open(call.table().tenant());
         try {
             Lookups.chargeTask(charge, call.keys());
@@ -65,7 +69,7 @@ record OwnShards(Node node, Copies copies, OwnCopies own, OpenRowSets sets, Budg
         }
         try {
             Rows rows = own.ifAtHand(copy, view, call.keys(), (from, keys) -> find(from, keys, call));
-            if (rows != null) {
+            if (rows != null && call.isOfLookup()) {
                 copy.countKeys(rows.count());
             }
             return rows;

@@ -1,5 +1,6 @@
 package almanac.engine.lookup;
 
+import almanac.engine.core.Limits;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.Scheduler;
@@ -43,14 +44,14 @@ final class SlicedLookup {
     /** The bytes of the rows. It stops counting past {@link #MAX_BYTES}. */
     long measure() {
         long bytes = 0;
-        int count = Lookups.LIGHT_KEYS;
+        int count = Limits.LIGHT_KEYS;
         for (int from = 0;
                 from < keys.count() && bytes <= MAX_BYTES;
                 from = slices.getLast().to()) {
             Slice slice = longestSlice(from, Math.min(count, keys.count() - from));
             slices.add(slice);
             bytes += slice.bytes();
-            count = Math.min(Lookups.LIGHT_KEYS, (slice.to() - from) * (slice.bytes() < sliceBytes / 4 ? 2 : 1));
+            count = Math.min(Limits.LIGHT_KEYS, (slice.to() - from) * (slice.bytes() < sliceBytes / 4 ? 2 : 1));
         }
         return bytes;
     }

@@ -1,5 +1,7 @@
 package almanac.engine.storage;
 
+import almanac.engine.core.Limits;
+import java.util.concurrent.CompletableFuture;
 import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
@@ -116,8 +118,21 @@ public final class RowHosts {
                         scheduler,
                         hosts,
                         isPrompt ? HEDGE_MILLIS : PROMPT_MILLIS,
-                        host -> calls.send(host, call, isPrompt ? PROMPT_MILLIS : BULK_MILLIS))
+                        host -> isPrompt ? sendPromptly(host, call) : calls.send(host, call, BULK_MILLIS))
                 .exceptionally(_ -> null));
+    }
+
+    /** A patch's few rows are first asked for as a shard's are, for which neither node's tasks need take a turn. */
+    private <R> CompletableFuture<R> sendPromptly(String host, Call<R> call) {
+        if (host.equals(self) || !(call instanceof RowSetHost.Find find) || find.isNumbered() || find.keys().count() > RowSetHost.FEW_KEYS) {
+            return calls.send(host, call, PROMPT_MILLIS);
+        }
+        RowSetHost.Subject subject = find.subject();
+        ShardCall quick = new ShardCall(subject.table(), subject.seed(), subject.id(), Limits.LIGHT_BYTES, /* isOfLookup= */ false, find.keys());
+        return calls.sendAtOnce(host, quick.encode(), quick.isLight(), PROMPT_MILLIS)
+                .thenCompose(reply -> ShardCall.hasRows(reply)
+                        ? CompletableFuture.completedFuture(call.replyType().cast(ShardCall.rowsIn(reply).orElseThrow()))
+                        : calls.send(host, call, PROMPT_MILLIS));
     }
 
     private List<String> holdersOf(FileRows.Source source, int shard) {

@@ -39,7 +39,7 @@ public final class RowSetHost {
     public static final int REPLY_BYTES = 4 << 20;
 
     /** Up to here the lookup costs less than handing it to another thread. */
-    private static final int FEW_KEYS = 64;
+    static final int FEW_KEYS = 64;
 
     /** A few keys are answered from their own stripes alone, if the rest is at least so many times as much. */
     private static final int GLIMPSE_GAIN = 4;

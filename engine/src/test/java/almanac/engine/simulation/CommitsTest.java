@@ -226,7 +226,7 @@ class CommitsTest {
             }
             edits.forEach(scene.outside::await);
 
-            assertThat(packs).hasSizeBetween(15, 25);
+            assertThat(packs).hasSizeBetween(25, 35);
         });
     }
 

@@ -78,7 +78,7 @@ final class LookupBatch {
             Object item = lookups.get(results.size());
             long before = replyBytes.get();
             results.add(begin(item));
-            long keyBytes = (long) keyCountOf(item) * Limits.LIGHT_BYTES / Lookups.LIGHT_KEYS;
+            long keyBytes = (long) keyCountOf(item) * Limits.LIGHT_BYTES / Limits.LIGHT_KEYS;
             bytes += Math.max(keyBytes, replyBytes.get() - before)
                     + (results.getLast().isDone() ? 0 : MISS_BYTES);
         }

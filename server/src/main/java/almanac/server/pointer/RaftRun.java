@@ -1,8 +1,5 @@
 package almanac.server.pointer;
 
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import java.util.concurrent.Executor;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore.SwapResult;
@@ -87,7 +84,7 @@ final class RaftRun implements AutoCloseable {
         RaftGate gate =
                 new RaftGate(cluster.secretFile()::accepted, image.position().groupId(), node.id());
         Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate).callExecutor(RaftRun::executorOf));
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate));
         if (cluster.usesTls()) {
             TlsFiles files = TlsFiles.of(cluster, node.host());
             GrpcConfigKeys.TLS.setConf(
@@ -122,11 +119,6 @@ final class RaftRun implements AutoCloseable {
         this.diskWatch = new DiskWatch(server, division, settings);
         diskWatch.start();
         this.startedNanos = System.nanoTime();
-    }
-
-    /** An append only queues its entries for the log's writer, so it needs no other thread than its socket's. */
-    private static @Nullable Executor executorOf(ServerCall<?, ?> call, Metadata headers) {
-        return "appendEntries".equals(call.getMethodDescriptor().getBareMethodName()) ? Runnable::run : null;
     }
 
     /** Commits an entry and returns its outcome. A repeat of a recent call gets the first one's outcome. */

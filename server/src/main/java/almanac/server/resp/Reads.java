@@ -266,7 +266,7 @@ final class Reads {
                 part.problem = answer == null ? lookups.tryAbsent(table, part.count, part.minVersion) : null;
                 bytes += answer == null
                         ? 0
-                        : answer.bytes() + (long) part.count * (Limits.LIGHT_BYTES / Lookups.LIGHT_KEYS);
+                        : answer.bytes() + (long) part.count * (Limits.LIGHT_BYTES / Limits.LIGHT_KEYS);
             } catch (RuntimeException failure) {
                 part.problem = Failures.problemOf(failure);
             }

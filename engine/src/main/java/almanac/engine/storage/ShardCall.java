@@ -1,4 +1,4 @@
-package almanac.engine.lookup;
+package almanac.engine.storage;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -14,50 +14,51 @@ import org.jspecify.annotations.Nullable;
  * Asks for some stored keys in one row set. That never changes, so the two nodes need agree on no version.
  *
  * @param set the row set's id
+ * @param isOfLookup false for an edit's read, which is no use of the table, and is answered at once or not at all
  */
-record ShardCall(TableName table, long seed, long set, int mostBytes, Keys keys) {
-    static final String TAG = "shard-rows";
+public record ShardCall(TableName table, long seed, long set, int mostBytes, boolean isOfLookup, Keys keys) {
+    public static final String TAG = "shard-rows";
 
     private static final int CANNOT = 0;
     private static final int TOO_MANY_BYTES = 1;
     private static final int ROWS = 2;
 
     /** Whether it and its reply are small enough for an event loop. */
-    boolean isLight() {
-        return keys.count() <= Lookups.LIGHT_KEYS
+    public boolean isLight() {
+        return keys.count() <= Limits.LIGHT_KEYS
                 && keys.bytes().length <= Limits.LIGHT_BYTES
                 && mostBytes <= Limits.LIGHT_BYTES;
     }
 
     /** For only some of its keys. */
-    ShardCall at(int[] places) {
-        return new ShardCall(table, seed, set, mostBytes, keys.at(places));
+    public ShardCall at(int[] places) {
+        return new ShardCall(table, seed, set, mostBytes, isOfLookup, keys.at(places));
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder(128 + keys.bytes().length + Integer.BYTES * keys.count());
         keys.encode(out.text(TAG)
                 .text(table.tenant())
                 .text(table.table())
                 .number(seed)
                 .number(set)
-                .number(mostBytes));
+                .number(mostBytes).flag(isOfLookup));
         return out.toBytes();
     }
 
     /** After the tag. */
-    static ShardCall decode(Decoder in) {
+    public static ShardCall decode(Decoder in) {
         return new ShardCall(
-                new TableName(in.text(), in.text()), in.number(), in.number(), in.count(), Keys.decode(in));
+                new TableName(in.text(), in.text()), in.number(), in.number(), in.count(), in.flag(), Keys.decode(in));
     }
 
     /** The reply of a node that lacks those rows, or has no room to read them now. */
-    static byte[] cannot() {
+    public static byte[] cannot() {
         return new byte[] {CANNOT};
     }
 
     /** Null if they hold more than {@code mostBytes}. */
-    static byte[] reply(@Nullable Rows rows) {
+    public static byte[] reply(@Nullable Rows rows) {
         if (rows == null) {
             return new byte[] {TOO_MANY_BYTES};
         }
@@ -66,8 +67,12 @@ record ShardCall(TableName table, long seed, long set, int mostBytes, Keys keys)
         return out.toBytes();
     }
 
+    static boolean hasRows(byte[] reply) {
+        return reply[0] == ROWS;
+    }
+
     /** Empty if they hold too many bytes. */
-    static Optional<Rows> rowsIn(byte[] reply) {
+    public static Optional<Rows> rowsIn(byte[] reply) {
         return switch (reply[0]) {
             case ROWS -> Optional.of(Rows.decode(new Decoder(reply, 1)));
             case TOO_MANY_BYTES -> Optional.empty();
