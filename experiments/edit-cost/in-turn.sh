@@ -20,7 +20,7 @@ if [[ $1 == prepare ]]; then
   exit
 fi
 
-export T0=$(($(date +%s) + 20))
+export T0=$(($(date +%s) + 22))
 python3 - <<'PYTHON' &
 import collections, glob, os, re, time
 def ticks():

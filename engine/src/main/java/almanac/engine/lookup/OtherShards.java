@@ -1,6 +1,5 @@
 package almanac.engine.lookup;
 
-import almanac.engine.storage.ShardCall;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.admit.Charge;
@@ -10,6 +9,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.storage.ShardCall;
 import almanac.engine.task.Hedged;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Rows;
@@ -65,7 +65,8 @@ final class OtherShards {
         if (partial.missing().count() == 0) {
             return completedFuture(Optional.ofNullable(partial.finish(new Rows(new byte[0], new long[0]))));
         }
-        ShardCall call = new ShardCall(table, seed, partial.set().id(), mostBytes, /* isOfLookup= */ true, partial.missing());
+        ShardCall call =
+                new ShardCall(table, seed, partial.set().id(), mostBytes, /* isOfLookup= */ true, partial.missing());
         Sharding sharding = node.holders().sharding(table, partial.set().shards());
         int[] shards = new int[call.keys().count()];
         Arrays.setAll(shards, key -> StripeSet.shardOf(partial.hash(key), sharding.count()));

@@ -1,6 +1,5 @@
 package almanac.engine.lookup;
 
-import almanac.engine.storage.ShardCall;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.admit.Budget;
@@ -10,6 +9,7 @@ import almanac.engine.copy.Copy;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.node.Node;
 import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.ShardCall;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.cells.KeyHash;

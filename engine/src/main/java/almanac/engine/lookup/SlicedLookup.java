@@ -1,8 +1,8 @@
 package almanac.engine.lookup;
 
-import almanac.engine.core.Limits;
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.Limits;
 import almanac.engine.port.Scheduler;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Keys;

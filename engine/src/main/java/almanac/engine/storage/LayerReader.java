@@ -65,8 +65,9 @@ public final class LayerReader {
         List<Probe> probes = new ArrayList<>();
         for (int index = 0; index < layers.size() && !open.isEmpty(); index++) {
             findIn(layers.get(index), small.get(index), open, lane, probes, found);
-            if (!probes.isEmpty() && (lane == Lane.BULK
-                    || probes.stream().allMatch(probe -> probe.value().isDone()))) {
+            if (!probes.isEmpty()
+                    && (lane == Lane.BULK
+                            || probes.stream().allMatch(probe -> probe.value().isDone()))) {
                 settle(probes, found);
                 open.removeIf(found::containsKey);
             }
@@ -87,7 +88,13 @@ public final class LayerReader {
     }
 
     /** The keys are sorted, so those of one file are adjacent. {@code only} is the read of a layer of one small file. */
-    private void findIn(Layer layer, @Nullable CompletableFuture<byte[]> only, List<Key> keys, Lane lane, List<Probe> probes, Map<Key, Value> found) {
+    private void findIn(
+            Layer layer,
+            @Nullable CompletableFuture<byte[]> only,
+            List<Key> keys,
+            Lane lane,
+            List<Probe> probes,
+            Map<Key, Value> found) {
         for (int from = 0, to = 0; from < keys.size(); from = to) {
             FileRef file = layer.files().fileFor(keys.get(from).hash());
             to = layer.files().partitionBits() == 0 ? keys.size() : to;
@@ -95,7 +102,9 @@ public final class LayerReader {
                     && layer.files().fileFor(keys.get(to).hash()).equals(file)) {
                 to++;
             }
-            KeyedFile whole = files.isSmall(file) ? KeyedFile.of(scheduler.await(only != null ? only : files.read(file, lane))) : null;
+            KeyedFile whole = files.isSmall(file)
+                    ? KeyedFile.of(scheduler.await(only != null ? only : files.read(file, lane)))
+                    : null;
             for (Key key : keys.subList(from, to)) {
                 if (whole == null) {
                     CompletableFuture<byte @Nullable []> value = probe(layer, file, key, lane);

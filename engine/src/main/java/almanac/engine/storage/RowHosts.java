@@ -1,13 +1,12 @@
 package almanac.engine.storage;
 
-import almanac.engine.core.Limits;
-import java.util.concurrent.CompletableFuture;
 import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore.Lane;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -124,14 +124,24 @@ public final class RowHosts {
 
     /** A patch's few rows are first asked for as a shard's are, for which neither node's tasks need take a turn. */
     private <R> CompletableFuture<R> sendPromptly(String host, Call<R> call) {
-        if (host.equals(self) || !(call instanceof RowSetHost.Find find) || find.isNumbered() || find.keys().count() > RowSetHost.FEW_KEYS) {
+        if (host.equals(self)
+                || !(call instanceof RowSetHost.Find find)
+                || find.isNumbered()
+                || find.keys().count() > RowSetHost.FEW_KEYS) {
             return calls.send(host, call, PROMPT_MILLIS);
         }
         RowSetHost.Subject subject = find.subject();
-        ShardCall quick = new ShardCall(subject.table(), subject.seed(), subject.id(), Limits.LIGHT_BYTES, /* isOfLookup= */ false, find.keys());
+        ShardCall quick = new ShardCall(
+                subject.table(),
+                subject.seed(),
+                subject.id(),
+                Limits.LIGHT_BYTES,
+                /* isOfLookup= */ false,
+                find.keys());
         return calls.sendAtOnce(host, quick.encode(), quick.isLight(), PROMPT_MILLIS)
                 .thenCompose(reply -> ShardCall.hasRows(reply)
-                        ? CompletableFuture.completedFuture(call.replyType().cast(ShardCall.rowsIn(reply).orElseThrow()))
+                        ? CompletableFuture.completedFuture(
+                                call.replyType().cast(ShardCall.rowsIn(reply).orElseThrow()))
                         : calls.send(host, call, PROMPT_MILLIS));
     }
 

@@ -42,7 +42,8 @@ public record ShardCall(TableName table, long seed, long set, int mostBytes, boo
                 .text(table.table())
                 .number(seed)
                 .number(set)
-                .number(mostBytes).flag(isOfLookup));
+                .number(mostBytes)
+                .flag(isOfLookup));
         return out.toBytes();
     }
 

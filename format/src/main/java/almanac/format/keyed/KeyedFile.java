@@ -1,9 +1,9 @@
 package almanac.format.keyed;
 
-import static java.util.Objects.requireNonNull;
 import static almanac.format.bytes.LittleEndian.INT;
 import static almanac.format.bytes.LittleEndian.LONG;
 import static almanac.format.bytes.LittleEndian.LONGS;
+import static java.util.Objects.requireNonNull;
 
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.LittleEndian;
@@ -194,7 +194,7 @@ public final class KeyedFile {
             System.arraycopy(array, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
         } else {
             MemorySegment.copy(
-                bytes, ValueLayout.JAVA_BYTE, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
+                    bytes, ValueLayout.JAVA_BYTE, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
         }
         layout.checkBucket(entry, intAt(entry + Integer.BYTES), target, position, Span.length(bucketSpan));
     }

@@ -1,17 +1,18 @@
 package almanac.format.keyed;
 
-import org.jspecify.annotations.Nullable;
 import almanac.format.cells.KeyHash;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A layer whose files are all in memory or mapped.
  *
  * @param onHeap its only file, if that is on the heap, as most of a busy table's are
  */
-public record OpenLayer(Layer.Kind kind, KeyedFile[] files, @Nullable KeyedFile onHeap) {
+public record OpenLayer(
+        Layer.Kind kind, KeyedFile[] files, @Nullable KeyedFile onHeap) {
     public OpenLayer(Layer.Kind kind, KeyedFile[] files) {
         this(kind, files, files.length == 1 && files[0].isOnHeap() ? files[0] : null);
     }

@@ -85,7 +85,9 @@ final class Probe {
     private void loadAhead(OpenLayer[] layers) {
         int sum = 0;
         for (OpenLayer layer : layers) {
-            sum += layer.onHeap() == null ? 0 : layer.onHeap().layout().rows() + layer.onHeap().byteAt(0);
+            sum += layer.onHeap() == null
+                    ? 0
+                    : layer.onHeap().layout().rows() + layer.onHeap().byteAt(0);
         }
         for (OpenLayer layer : layers) {
             sum += layer.onHeap() == null ? 0 : layer.onHeap().loadAhead(hashes.length);
@@ -188,7 +190,10 @@ final class Probe {
 
     /** Finds the spans of some candidates' buckets, and loads them. */
     private void loadBuckets(OpenLayer layer, int[] candidates, int from, int count, long[] buckets) {
-        if (count == 1 || (layer.kind() != Layer.Kind.BASE && layer.onHeap() != null && layer.onHeap().isLoadedAhead(hashes.length))) {
+        if (count == 1
+                || (layer.kind() != Layer.Kind.BASE
+                        && layer.onHeap() != null
+                        && layer.onHeap().isLoadedAhead(hashes.length))) {
             for (int one = 0; one < count; one++) {
                 long hash = hashes[candidates[from + one]];
                 buckets[one] = layer.fileFor(hash).bucketSpan(hash);

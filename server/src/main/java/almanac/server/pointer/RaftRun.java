@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
@@ -29,6 +28,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -133,7 +133,8 @@ final class RaftRun implements AutoCloseable {
                 .build();
         try {
             // The server would hand it to a thread of its own, and wait for that.
-            return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request)
+            return ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(request)
                     .thenCompose(reply -> reply.isSuccess()
                             ? CompletableFuture.completedFuture(
                                     reply.getMessage().getContent().toByteArray())

@@ -31,6 +31,9 @@ final class AskedTable {
 
     /** Whether a {@code tenant/table:key} is one of this table. */
     boolean starts(byte[] bytes, int from, int length) {
-        return name != null && spelling.length < length && bytes[from + spelling.length] == ':' && Bytes.areAt(spelling, bytes, from);
+        return name != null
+                && spelling.length < length
+                && bytes[from + spelling.length] == ':'
+                && Bytes.areAt(spelling, bytes, from);
     }
 }

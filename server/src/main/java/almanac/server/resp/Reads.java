@@ -35,7 +35,15 @@ final class Reads {
             int firstKey,
             int endKey,
             boolean isLikeLast) {
-        Read(RespConnection asker, Grant grant, Form form, boolean resp3, long minVersion, List<String> fields, int firstKey, int endKey) {
+        Read(
+                RespConnection asker,
+                Grant grant,
+                Form form,
+                boolean resp3,
+                long minVersion,
+                List<String> fields,
+                int firstKey,
+                int endKey) {
             this(asker, grant, form, resp3, minVersion, fields, firstKey, endKey, false);
         }
 

@@ -1,10 +1,10 @@
 package almanac.server.resp;
 
-import almanac.format.bytes.Span;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.format.bytes.Span;
 import almanac.format.bytes.Words;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;

@@ -57,9 +57,10 @@ class RespParserTest {
             for (int command = 0; command < 12; command++) {
                 String key = "k".repeat(random.nextInt(1 << random.nextInt(8)));
                 String word = random.nextInt(5) == 0 ? "GOT" : "GET";
-                text.append(random.nextInt(9) == 0
-                        ? word + " " + key + "\r\n"
-                        : "*2\r\n$3\r\n" + word + "\r\n$" + key.length() + "\r\n" + key + "\r\n");
+                text.append(
+                        random.nextInt(9) == 0
+                                ? word + " " + key + "\r\n"
+                                : "*2\r\n$3\r\n" + word + "\r\n$" + key.length() + "\r\n" + key + "\r\n");
             }
             byte[] stream = text.toString().getBytes(ISO_8859_1);
             stream[random.nextInt(stream.length)] = (byte) "*$-09\r\n k".charAt(random.nextInt(9));
