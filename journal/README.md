@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What an edit costs, and what was done about it](edit-cost.md)
 - [The edits' tail, their peak, and why half the CPU is out of reach](edit-tail.md)
 - [Spacing the rounds of commits](spaced-rounds.md)
+- [The steady load, measured beside 0.2.0](steady-load.md)
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Which runs to merge](compaction.md)

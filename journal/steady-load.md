@@ -1,0 +1,68 @@
+# The steady load, measured beside 0.2.0
+
+A model did this work. **The targets for the load's cores, an edit's p99 and the peak are all still missed.**
+
+**Problem.** Nobody had timed the load since its rounds were [spaced](spaced-rounds.md). On 32 idle cores, with 10,000 tables, in turn, three runs of 20 s after 30:
+
+| | Cores | Worst p99: hot table, ms | Others | Edits/s of 512 clients |
+|---|---|---|---|---|
+| 0.2.0 (the host disturbed its first run) | 7.8, 7.3, 7.6 | 15.4, 12.8, 12.3 | 12.2, 9.6, 9.9 | 31,100, 31,300, 29,000 |
+| 4eb30f6e | 7.1, 6.8, 7.0 | 17.5, 15.6, 17.0 | 13.4, 12.0, 12.5 | 24,600, 27,600, 25,700 |
+
+So a gap of 3 ms had saved half a core, where its mock-up saved 1.8, and had made edits slower than in the release.
+
+## The roofline
+
+Of those 7 cores the serving nodes' event loops take 2.2, Ratis 1.0, the committer 1.1 and the compilers 0.4. No method has over 3% of the whole.
+On five cores, a thread of any role used 50 to 180 µs each time that it woke, and the kernel was 43% of a pointer node, mostly in going to sleep and waking others.
+A round takes 2.2 ms and 35 wakings in Ratis, where [plain sockets](edit-cost.md) take 0.4 ms. Without any rounds, about 4.5 cores would be left. So that target needs a cheaper log and fewer wakings for lookups, both.
+
+## What was changed
+
+| Change | What it gained alone |
+|---|---|
+| The news of a commit goes with the next entry (`Appender`), and an entry is submitted on the thread that read it | With the next row, a third fewer wakings on the pointer nodes, and no CPU that a noisy run could show. It also mends a wake-up that Ratis can lose |
+| A follower appends on gRPC's event loop | **Dropped.** An append that stands still then stops every connection of that loop, as `PointerStallTest` showed |
+| Packs are 2 ms apart, with three in flight | See below |
+| A patch asks for its file's row by the shards' quick link | Not timed alone. The hot table's p99 is still 2 ms over the others', where it was 2.4 to 4.5 |
+| A table's small layers are loaded ahead together, and read as arrays. A lookup that has waited for its edit takes no task. The committer finds each small file once, and tries its filter first | Not timed alone. They were 9% and 2% of a serving node's profile, and 2% of the committer's |
+| The swaps leave from the thread that ends the put (`experiments/edit-cost/swap-from-the-put.patch`) | **Dropped.** The peak didn't rise, and in the simulated storm another tenant's upload got less far ahead. The runs below still had it |
+
+`experiments/edit-cost/in-turn.sh` then ran three times in turn with 0.2.0, while the gap changed with each window of 10 s. **The host took 60 to 270 s of CPU from five of the six runs.** In those, both builds took 7.1 to 8.3 cores
+in the windows with 2 ms, and no difference shows. The one calm run was of the new build:
+
+| Gap, ms | Cores | Pointer nodes | p99: hot table, ms | Others |
+|---|---|---|---|---|
+| **2** (two windows) | 6.6, 6.5 | 1.70, 1.65 | 12.0, 11.8 | 9.7, 10.0 |
+| 3 (the builder and the store were busier) | 7.0 | 1.57 | 14.3 | 11.7 |
+| 5 | 5.6 | 0.98 | 38 | 34 |
+
+No gap reaches 4.5 cores, so the one that gives back the release's latency was chosen.
+
+| Edits/s of 512 clients, in turn | | Over PostgreSQL's, just after |
+|---|---|---|
+| 0.2.0 | 26,400, 27,000, 32,700 | 0.54, 0.76, 0.58 |
+| Now | 24,500, 21,700, 29,000 | 0.58, 0.54, 0.55 |
+
+The peak is 7 to 19% under the release's in all six pairs, and **the cause is not traced**. These runs had only 15 s of warm-up. PostgreSQL took 36,000 to 56,000 a second, so twice that leaves 512 clients 4.6 to 7 ms an edit.
+At a seventh of that rate an edit already takes 5.8 ms at the median. So that target is out of reach while a put and a Ratis entry come in series.
+
+An edit's author is encoded once for a batch. Making and attaching its tags was 0.2% of the committer's profile at 2,000 edits a second. That is without an actor's name, and leaves out the cost of moving the longer entries.
+
+## Pipelined lookups
+
+A command that differs from the last only in its key is now recognised by one comparison of bytes, checked no further, and answered in a loop with its like.
+`experiments/resp-lookups/Turns.java`, 10M rows, five cores of a busy machine; the median and range of five turns, in ns of CPU a key:
+
+| | Before | Now | Valkey | Valkey / now | Target |
+|---|---|---|---|---|---|
+| 128 deep | 768 (676 to 1,023) | 589 (450 to 728) | 778 (596 to 947) | **1.3** | 2 |
+| Batches of 100, whose code is the same | 522 (479 to 691) | 457 (424 to 715) | 1,011 (863 to 1,158) | **2.2** | 3 |
+
+What is left at that depth is 26% loads ahead, 14% copying and checking blocks, and 20% the kernel. Java has no prefetch instruction, so the misses can't overlap the computing.
+
+- With 5% of such lookups naming one of 10,000 missing tables, a key took 738 ns against 511, or **0.69** of the rate. A missing name costs about 3 µs of cache misses, in the loop's table of names and in the directory, and ends a run of like commands.
+  Trusting a hash of the name would spare the directory, which is a fifth of that. It was not built.
+- Host names in batches took 808 ns against 707 in 0.2.0, both on one core at once. Unpacking their symbols is 11% of the profile, which is most of the difference.
+
+**Wrong guesses.** That Ratis's cost would fall with its wakings. That it ran mostly in unoptimized code: after 140 s under a tenth of it did, at the same CPU for twice the rounds.
