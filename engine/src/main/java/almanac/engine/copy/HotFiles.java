@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -39,6 +42,9 @@ final class HotFiles {
     /** More is held only while one part in so many stays free, since the room changes a little all the time. */
     private static final int SLACK_PARTS = 64;
 
+    private static final int HOLDS_AT_ONCE = 128;
+    private static final long BYTES_AT_ONCE = 16 << 20;
+
     private record Claim(Copy copy, Residence files, double worth, boolean isForAll) {}
 
     /** To hold so many of the first files. */
@@ -62,11 +68,11 @@ final class HotFiles {
         scheduler.start("hold busy tables", () -> {
             while (true) {
                 long endMillis = scheduler.monotonicMillis() + Heat.ROUND_MILLIS;
-                move(endMillis);
+                move();
                 while (scheduler.monotonicMillis() < endMillis) {
                     scheduler.sleep(LOOK_MILLIS);
                     if (wasScarce != memory.isScarce()) {
-                        move(endMillis);
+                        move();
                     }
                 }
                 tally = scheduler.computed(() -> {
@@ -101,7 +107,7 @@ final class HotFiles {
         scheduler.awaitDone(CompletableFuture.allOf(holds.toArray(CompletableFuture<?>[]::new)), PREPARE_MILLIS);
     }
 
-    private void move(long endMillis) {
+    private void move() {
         wasScarce = memory.isScarce();
         Set<Residence> gone = new LinkedHashSet<>(held);
         List<Grant> chosen = wasScarce ? scheduler.computed(this::choose) : List.of();
@@ -112,11 +118,26 @@ final class HotFiles {
         }
         gone.forEach(files -> files.letGo(0));
         gone.forEach(held::remove);
-        for (Grant grant : chosen) {
-            if (isLacking(grant) && scheduler.monotonicMillis() <= endMillis) {
-                scheduler.troubles().attempt("hold a table in memory", () -> hold(grant));
+        // An overloaded node needs this most, so it gets its time however long the choice took.
+        long endMillis = scheduler.monotonicMillis() + Heat.ROUND_MILLIS;
+        Iterator<Grant> left = chosen.iterator();
+        while (left.hasNext() && scheduler.monotonicMillis() <= endMillis) {
+            holdSome(left);
+        }
+    }
+
+    /** Together, since each wait of a task is long while lookups queue for the disk. */
+    private void holdSome(Iterator<Grant> left) {
+        Map<Grant, CompletableFuture<?>> holds = new LinkedHashMap<>();
+        for (long bytes = 0; left.hasNext() && bytes < BYTES_AT_ONCE && holds.size() < HOLDS_AT_ONCE; ) {
+            Grant grant = left.next();
+            if (isLacking(grant)) {
+                holds.put(grant, hold(grant.files(), grant.count(), false));
+                bytes += grant.files().bytesOfFirst(grant.count());
             }
         }
+        holds.forEach(
+                (grant, hold) -> scheduler.troubles().attempt("hold a table in memory", () -> await(grant, hold)));
     }
 
     /** The worthiest first. On another thread, since it goes over all copies. */
@@ -154,9 +175,9 @@ final class HotFiles {
         return claims;
     }
 
-    private void hold(Grant grant) {
+    private void await(Grant grant, CompletableFuture<?> hold) {
         try {
-            scheduler.await(hold(grant.files(), grant.count(), false));
+            scheduler.await(hold);
         } catch (RuntimeException e) {
             if (grant.copy().parts().stream().anyMatch(part -> part.files().equals(grant.files()))) {
                 // So that one with a bad sector doesn't keep the others waiting.
