@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Shards: lookups, and the rule of `auto`](shard-lookups.md)
 - [Making a table's past cheap](aged-tables.md)
 - [Differences: a replace that costs what it changes](differences.md)
+- [Comparing a nightly file at the holders](comparing-at-holders.md)
 - [Folds: rewriting a file in the background](folds.md)
 - [Merges, and exports that come back as edits](merges.md)
 - [Merges beside other uploads, and late undos](feeds.md)

@@ -1,5 +1,7 @@
 # Differences: a replace that costs what it changes
 
+The comparison has since [moved to the holders](comparing-at-holders.md).
+
 ## The problem
 
 A nightly file with 1% changed wrote and shipped the whole table, and doubled each copy's memory.

@@ -22,7 +22,9 @@ And a column could only be added by uploading the whole table.
 
 An upload that is open when a column comes is read in its own columns, and written again with the new one. If it was already built, it is built again, and its rounds start over.
 
-`removed` is counted after later merges have been put into the file, as in the reply. So a key that a later merge names never counts against a replace.
+The guard first counted after later merges had been put into the file, as the reply does. So a key that a later merge named never counted against a replace, unlike the contract.
+The builder now judges once, before that. It counts against the table's present file, and looks in the file at the base only for named keys that the upload lacks, and only if they could decide.
+If that file has left the history by then, the upload gets `version_expired`.
 
 ## Wrong guesses
 
@@ -42,6 +44,24 @@ Each figure is the median and the worst of five alternating replaces in which ni
 | Two typed columns | 0.16, 0.21 | 0.34, 0.39 | 0.76, 1.36 |
 | `max_removed_percent` | 0.11, 0.26 | 0.37, 0.39 | 3.85, 4.59 |
 
-Rules are lost in the noise. The guard makes a large file that is stored whole five times as slow, since the builder opens both files and looks each row up in the other.
-A file that is stored as a difference has its counts for nothing. The next step is to count the kept keys while the copies build the index.
-Neither has been timed at 8 GB. Adding a column to 1M rows took 2.2 to 2.5 s by the command line, with its start.
+The guard made a large file that is stored whole five times as slow, since the builder opens both files and looks each row up in the other. A difference has its counts for nothing.
+
+| Cheaper ways | Finding |
+|---|---|
+| Compare the two indexes' hashes at the holders | An estimated 9 CPU s after the last byte, and still not exact. Not built |
+| Count one slice of the hashes | Exports are in the order of the hashes, so a cut one would mislead it. Not built |
+| Draw rows of the old file | Those that differences added have no number. Not built |
+| **Draw rows of the new file** | Its added keys and the two sizes give the removed ones. 2,048 draws show that 1% is under 5%, with odds of 2^40. Anything less sure is counted exactly, as before |
+
+So a limit of 0, a file near its limit and a refusal are still slow.
+
+I took rules for lost in the noise, but that machine hid them. These are the last three of five replaces of 40M rows, with one copy on four cores:
+
+| | Live, s | Parsing, CPU s |
+|---|---|---|
+| Nothing | 2.7, 3.1, 2.6 | 2.2 |
+| `max_removed_percent` of 5 | 3.0, 2.8, 2.4 | 2.1 |
+| Two typed columns, a byte at a time | 3.5, 3.4, 3.6 | 3.3 |
+| The same, with short unsigned numbers seen a word at a time | 3.3, 3.0, 2.8 | 2.6 |
+
+A rule with a `max`, or a `min` above 0, still takes the slower way. Neither has been timed at 8 GB. Adding a column to 1M rows took 2.2 to 2.5 s by the command line, with its start.
