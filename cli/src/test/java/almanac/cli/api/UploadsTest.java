@@ -187,6 +187,19 @@ class UploadsTest extends ApiContract {
     }
 
     @Test
+    void sizeThatAPartExpectsOfItsUploadMustBeANumberButNeedNotBeTrue() {
+        String upload = open("");
+        http.with("Almanac-Upload-Bytes", "-1")
+                .put(upload + "/parts/1", "sku,price\na,1\n")
+                .fails(400, "invalid_request");
+        http.with("Almanac-Upload-Bytes", "9".repeat(18))
+                .put(upload + "/parts/1", "sku,price\na,1\n")
+                .ok();
+
+        assertHas(http.post(upload + "/commit", "{'parts':1}").ok(), "{'rows':1}");
+    }
+
+    @Test
     void partsAreResentListedAndCommitted() {
         String upload = open("");
         http.put(upload + "/parts/2", "sku,price\nb,0\n").ok();
