@@ -21,6 +21,10 @@ final class Life implements Scheduler {
     /** The longest that heavy work takes, and that a task which could run is kept waiting. */
     long computeMicros = 300;
 
+    /** What each computation waits for a thread, as on an overloaded node. */
+    long queuedMicros;
+
+
     long jitterMicros;
 
     long wallOffsetMillis = 1_800_000_000_000L;
@@ -86,7 +90,7 @@ final class Life implements Scheduler {
     @Override
     public <T> CompletableFuture<T> compute(Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        after(world.dice.spread(computeMicros), () -> complete(result, work));
+        after(queuedMicros + world.dice.spread(computeMicros), () -> complete(result, work));
         return result;
     }
 

@@ -145,6 +145,17 @@ class ScarceMemoryTest {
         });
     }
 
+    @Test
+    void nodeThatTakesLongerThanARoundToChooseStillHoldsItsBusyTable() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            node.life.queuedMicros = 1_200_000;
+            lookUp(scene, node, TABLE, FIRST, 2);
+            assertThat(onLoop(node, TABLE)).isNotNull();
+            node.life.queuedMicros = 0;
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void busyTableStaysOffTheDiskThroughItsEdits(boolean hasMappings) {
