@@ -31,10 +31,28 @@ putting copies to sleep could not be enough.
 
 I had guessed that the balancer kept the builder busy, and made it plan less often, to no effect. A profile showed the cleaner, and the collector moving its list of all pointers, which were now decoded for each round.
 
+## Across a restart
+
+The file now has a name. Each slot starts with its own position, so a scan finds the sound ones after any damage, and each copy names its pointer. A restart keeps those that equal the mirror's, and zeroes all else.
+An index beside the file would start sooner, but would have to be kept right through a crash.
+
+| 500,000 tables, five nodes on four cores, one run each | Before | After |
+|---|---|---|
+| The serving node alone | Not timed | 11 s |
+| All nodes | 65 s | 42 and 39 s |
+
+About 25 s of that is the pointer node, which builds its map three times, and decoded every placement each time. It now decodes each kind once, which was not timed alone.
+A later start of all, on two cores with tight heaps, took 155 s, and was not traced.
+
+**A heap of 48 MB** took 35,066 tables, and then ran out at every restart. I blamed the decoded map and the 3,000 copies that are read ahead, mended both, and it still ran out. The dump had 35,066 copies, nearly all
+empty. A node with a share sorts its tables' names in a stream, and an iterator over a sorted stream takes all elements through the later steps at once. With a lazy listing, four restarts of four succeeded, in 4 to 11 s.
+
+**2,000 real Java clients,** each with its own tenant's token, followed the placement through one committer. A poll's p99 was 15, 25 and 21 ms in three spans of 15 s, with clients and nodes on two cores.
+A client whose token reads all tenants still fetches all tables at its start.
+
+**The idle builder** took 0.26 cores, of which 0.14 were the full collection that it ran every minute. That now runs every five.
+
 ## What is left
 
-- The file doesn't outlast the process, so a restart reads every small table from the store. With 500,000 copies on one node, a cold start of all five nodes took about a minute.
-  A restart could instead scan the old file, and keep the copies whose pointers haven't moved.
-- A restart needs more heap than the node does later. A node with 48 MB took 9,000 tables and then ran out at its restart. Tables now count as 700 bytes, which leaves them the room that
-  those above had at theirs. That small heap was not tried again.
+- The pointer node's three maps at a cold start.
 - Every node still keeps a record for each tenant and token.

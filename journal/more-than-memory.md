@@ -82,10 +82,55 @@ go first to those with hits, and it had 39 to 48% in the second. By my sums no c
 
 **The least memory** was not searched for. The node held 380 to 440 MB of its 1,024, which is the rule of three quarters of what the JVM leaves. So it needs 4/3 of its hot bytes beside the JVM, whatever the cold ones take: here 0.2 GB for each GB of copies.
 
+## Parts of tables, packed rows, and scans
+
+| Problem, and how it showed | Options | Chosen |
+|---|---|---|
+| An index that didn't quite fit wasn't held at all | Hold its first files | That, at a quarter of the worth, since only a whole table leaves the disk's threads |
+| A hot set of half the memory didn't fit three quarters of what the JVM left | | Seven eighths, after 96 MB. Cold pages are seldom read twice |
+| By my sums, a scan of a 10 MB table has five times a hot table's lookups for each byte, and evicts it | Make a newcomer wait, which only moves the problem to longer scans. Or ask for evidence of reuse | 2,000 keys without a hit in the row cache are a scan. Uniform lookups over a huge table look the same, and are treated so |
+| A table with under three lookups in 32 s was never held, whatever the room | A second average over ten minutes, which would keep an old hot set for minutes. Or the usual gap between its lookups | The gap. A silence of eight gaps ends it |
+| Under the oversized table's lookups the collector never rested, and took 0.38 cores | Caffeine. A ring off the heap with an index, whose growth stalls. Pages of 4 KiB on the heap, chosen by linear hashing | The pages: 16 bytes beside a row, and not 240. They lose half of their rows when a share doubles. The collector still took 0.31 cores under the same backlog, so I had blamed the cache too much |
+| All readers of the disk were niced, and got 0.1 cores of four that were busy | | Only scans are |
+| A cold replace filled the system's cache | Direct writes, or dropping every file, after which even a small table is indexed from the disk | Files are dropped once an upload has written half of the unheld memory |
+| A restart read 760 MB and took 12.5 s, since the first files that it mapped still seemed to fit | | It counts the folder's files first: 4 MB, and 3.3 and 3.7 s. Those two runs had 300 tables, with which it had taken 158 MB and 5.1 s |
+
+**The replace of 182 s** did not come again. The nearest was 67 and 61 s, of which the index took 46, against 5 on a quiet node. The table's lookups had then saturated four cores, and were queued for a minute.
+The index read each frame's list of stripes one after another, and then a few KB of each frame for each partition. It now asks for a file's lists together, and for five partitions' rows at once.
+In four replaces of 60M rows, in turn, the last byte to live took 2.25 and 1.93 s with that and the dropping of files, and 2.95 and 2.44 s without. The reads fell from about 30,000 a second to 10,500. No p99 changed.
+
+### On 32 quiet cores
+
+One run each, with no wrong answer reported. Both were cut off by a time limit before their last phases and final checks. So the first lacks the figures without a limit, and its steady p99 stands in for them.
+
+| 2,048 MB with a heap of 384; 10.2 GB in 3,000 tables; a hot set of half the memory | Hot, median / worst p99, ms | Cold | The generator's lateness, p99 |
+|---|---|---|---|
+| Steady | 0.25 / 1.0 | 1.4 / 6.2 | 0.4 |
+| The disk stalls | 0.22 / 0.8 | | 0.3 |
+| A scan of 279,000 keys a second | 0.28 / 2.7 | 2.2 / 9.9 | 0.8 |
+| Replaces of 60M rows, of about 3 s each | 0.30 / 3.1 and 3.4 | 2.2 / 23 and 14 | 0.8 and 1.1 |
+| The bare disk, with one block a key and with two | | 0.37 / 3.6 and 0.50 / 5.1 | |
+
+The hot p99 was 1.07 ms in the second 10 s after the lookups began.
+
+| 3,072 MB with a heap of 512; one table of 380M rows in 6.5 GB | It | Its neighbours | Reads a second |
+|---|---|---|---|
+| Its first 30 s | 1.3 / 7.2 | 0.25 / 1.6 | 17,200 |
+| Then | 1.0 / 4.9 | 0.23 / 1.1 | 13,900 |
+| While it is replaced, in 18 s | 2.5 / 74 | 0.32 / 3.9 | 23,200 |
+
+No lookup got 429. The cache had 41% of 30,000 keys a second, and four fifths of the others are present, which makes 14,200. So a present key costs one read, and an absent one none.
+On four shared cores, with 1,024 MB and 126M rows, the median was 0.9 ms with 10 edits a second. With 100, the other nodes took a core more, and the lookups queued without end.
+
+**A scan and a replace still miss the target,** and not by eviction. The held bytes stayed level through the scan. On four cores, of 6,234 switches of the event loops during a scan, 4,548 were waits for the network,
+about 1,520 were preemptions and 14 were locks. None was seen to wait for the disk or for memory. The loops waited for a core 340 ms a second, against 50 before. On 32 cores I suspect the scan's requests of 1,000 keys,
+which are parsed and answered on the same loops. That was not traced. They no longer try the row cache there, which was not timed.
+
+**Cold tables** need two reads a key, since all their indexes together are 1.4 times the memory. They are 1.1 ms over the bare disk for as many blocks, and 2.6 over it for one a key.
+
 ## Not built
 
-- An index is held whole or not at all. Holding some of its partitions would spare an oversized table some reads.
-- A cache off the heap would hold six times as many narrow rows.
-- A replace of a cold table still passes through the system's cache, where it displaces only other cold pages.
+- Direct reads, submitted together, would spare most of the 30 to 66 µs of processor time that a read through a mapping takes here. Scans would lose the system's cache.
+- A keyed data file has no filter, and is held whole or not at all. So on the disk it costs two reads for an absent key too.
 - Codecs count toward a node's tables, but stay on the heap however cold.
 - Serving nodes that share a host don't count each other's files, so they may not notice that memory is scarce.

@@ -24,7 +24,6 @@ final class Life implements Scheduler {
     /** What each computation waits for a thread, as on an overloaded node. */
     long queuedMicros;
 
-
     long jitterMicros;
 
     long wallOffsetMillis = 1_800_000_000_000L;
