@@ -64,6 +64,14 @@ the set-up's edits at once, so their merges may run beside it; that was not trac
 - That a later round needs every run that the earlier ones read. Under edits at full speed those grew to dozens of layers, which the copies had dropped and which were
   read one after another, and ten rounds never got shorter. The table's present runs serve, unless a merge of the oldest has forgotten deletions since.
 
+## With packed rows
+
+At 300M rows and 26M edits, the first round of a node's first replace took 5.7 s. On four cores with 2M edits, a cold round took 1.9 s and a warm one 1.0, which is 0.85 µs of CPU an edit:
+half for the two rows, a third for the rule, and a tenth for the walk. A table with many edits had been left out of the practice round, and now practises on its first million.
+
+Even warm, 26M edits need 22 CPU s after the last byte, where the target leaves 2 s. Looking the previous rows up early would save a quarter. The rest needs the new rows
+met as they arrive, by a table of the edited keys' hashes on the packing threads. Neither was built.
+
 ## Left
 
 - When an agreement settles, its entry is rewritten and shipped. For puts that happens once each, a night after their first upload.

@@ -64,4 +64,4 @@ I took rules for lost in the noise, but that machine hid them. These are the las
 | Two typed columns, a byte at a time | 3.5, 3.4, 3.6 | 3.3 |
 | The same, with short unsigned numbers seen a word at a time | 3.3, 3.0, 2.8 | 2.6 |
 
-A rule with a `max`, or a `min` above 0, still takes the slower way. Neither has been timed at 8 GB. Adding a column to 1M rows took 2.2 to 2.5 s by the command line, with its start.
+A rule with a `max`, or a `min` above 0, still takes the slower way. Adding a column to 1M rows took 2.2 to 2.5 s by the command line, with its start.
