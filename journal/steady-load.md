@@ -13,9 +13,9 @@ So a gap of 3 ms had saved half a core, where its mock-up saved 1.8, and had mad
 
 ## The roofline
 
-Of those 7 cores the serving nodes' event loops take 2.2, Ratis 1.0, the committer 1.1 and the compilers 0.4. No method has over 3% of the whole.
+Of those 7 cores the serving nodes' event loops take 2.2, Ratis 1.0, the committer 1.1 and the compilers 0.4. The profiles are flat.
 On five cores, a thread of any role used 50 to 180 µs each time that it woke, and the kernel was 43% of a pointer node, mostly in going to sleep and waking others.
-A round takes 2.2 ms and 35 wakings in Ratis, where [plain sockets](edit-cost.md) take 0.4 ms. Without any rounds, about 4.5 cores would be left. So that target needs a cheaper log and fewer wakings for lookups, both.
+A round takes 1.8 ms and 34 wakings in Ratis, where [plain sockets](edit-cost.md) take 0.4 ms. Without any rounds, about 4.5 cores would be left (reasoned). So that target needs a cheaper log and fewer wakings for lookups, both.
 
 ## What was changed
 
@@ -24,7 +24,7 @@ A round takes 2.2 ms and 35 wakings in Ratis, where [plain sockets](edit-cost.md
 | The news of a commit goes with the next entry (`Appender`), and an entry is submitted on the thread that read it | With the next row, a third fewer wakings on the pointer nodes, and no CPU that a noisy run could show. It also mends a wake-up that Ratis can lose |
 | A follower appends on gRPC's event loop | **Dropped.** An append that stands still then stops every connection of that loop, as `PointerStallTest` showed |
 | Packs are 2 ms apart, with three in flight | See below |
-| A patch asks for its file's row by the shards' quick link | Not timed alone. The hot table's p99 is still 2 ms over the others', where it was 2.4 to 4.5 |
+| A patch asks for its file's row by the shards' quick link | Not timed alone. The hot table's p99 is still 2 ms over the others', where it was 3.5 to 4.5 |
 | A table's small layers are loaded ahead together, and read as arrays. A lookup that has waited for its edit takes no task. The committer finds each small file once, and tries its filter first | Not timed alone. They were 9% and 2% of a serving node's profile, and 2% of the committer's |
 | The swaps leave from the thread that ends the put (`experiments/edit-cost/swap-from-the-put.patch`) | **Dropped.** The peak didn't rise, and in the simulated storm another tenant's upload got less far ahead. The runs below still had it |
 
@@ -44,7 +44,7 @@ No gap reaches 4.5 cores, so the one that gives back the release's latency was c
 | 0.2.0 | 26,400, 27,000, 32,700 | 0.54, 0.76, 0.58 |
 | Now | 24,500, 21,700, 29,000 | 0.58, 0.54, 0.55 |
 
-The peak is 7 to 19% under the release's in all six pairs, and **the cause is not traced**. These runs had only 15 s of warm-up. PostgreSQL took 36,000 to 56,000 a second, so twice that leaves 512 clients 4.6 to 7 ms an edit.
+The peak is 7 to 21% under the release's in all six pairs, and **the cause is not traced**. These runs had only 15 s of warm-up. PostgreSQL took 36,000 to 56,000 a second, so twice that leaves 512 clients 4.6 to 7 ms an edit.
 At a seventh of that rate an edit already takes 5.8 ms at the median. So that target is out of reach while a put and a Ratis entry come in series.
 
 An edit's author is encoded once for a batch. Making and attaching its tags was 0.2% of the committer's profile at 2,000 edits a second. That is without an actor's name, and leaves out the cost of moving the longer entries.
