@@ -36,3 +36,16 @@ Of the helping threads' time, 74% goes to decoding, 11% to resolving the symbols
 rapidgzip goes back to plain bytes once the window has no unknown symbol. We didn't build that, since in rows a string such as `,team` is copied from copy to copy for ever.
 
 Taking a second literal from the same load, with one loop for all copies, moved it from level with zlib to 5 to 18% ahead. Keeping the loop out of its caller by a compiler flag gave 6% more, within the noise.
+
+## The result, and its price
+
+From gzip to packed frames on three cores, in turn, a row of digits took 63 ns where it had taken 110, with no more CPU time. **It was not timed on many cores,** so the time for 8 GB is not known.
+
+| Other data, ns a byte | zlib | Ours alone | On three cores |
+|---|---|---|---|
+| Mostly empty columns, by `gzip -1` | 2.2 | 1.9 | 1.0 |
+| JSON Lines, by `pigz` | 2.0 | 2.2 | 1.0 |
+| Rows that swell over 40 times, which get no help | 0.34 | 0.74 | 0.75 |
+| Stored blocks, by `pigz -0` | 0.1 | 1.0 | 1.7 |
+
+The last two are slower than before. Stored blocks took 8 ns until the search was bounded to a range's first 128 KiB. One later, shorter run of digits had ours alone at 4.1 and zlib at 3.0, so on one thread count them as level.

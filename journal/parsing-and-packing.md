@@ -92,6 +92,22 @@ On the builder Parquet cost most, since typed values became strings first, and t
 | Parquet's numbers and times are written straight into the row, eight digits at a time. Its rows had a long, a double and a string | 324 to 243; 1.2 times in pairs |
 | A JSON object is compared with the one before it between its values, and copied once | 86 to 64 |
 
+## The other styles beside 0.2.0
+
+**The target of 1.7 times for 8 GB under the load was not measured.** `experiments/intake/styles` drives either release for it.
+
+These are new tables of 200 MB by curl, at 2ec2d1d6, with one copy and no load, on three cores for everything. They are seconds until acknowledged, which leaves out most of what packed rows save the copies.
+Each is the median of three uploads to a fresh cluster, and the releases ran in turn.
+
+| | Now | 0.2.0 |
+|---|---|---|
+| UUID keys | 1.6, 2.0, 2.0 | 2.5, 2.0, 2.1 |
+| Host names | 1.9, 2.4, 2.6 | 1.5, 1.5, 1.7 |
+| Free text | 1.7, 1.5, 1.3 | 1.6, 1.3, 1.4 |
+| 50 columns | 1.3, 2.5, 1.4 | 2.0, 1.7, 1.4 |
+
+So there three styles are level, and host names are slower. They were each cluster's first text, so compiling the coder may be part of that. It was not traced.
+
 ## Left
 
 - A zstd file is unzipped by one thread, at 0.5 to 0.65 GB/s here. `zstd` writes one frame, whose blocks depend on each other. Several frames could go side by side, and don't yet.
