@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Proof that a disk isn't old](proof.md)
 - [Answering after a restart in an outage](restart-in-outage.md)
 - [Slow is a fault, and starting without a map](slow-nodes.md)
+- [Starting sooner](start-up.md)
 - [A backup that follows](following-backup.md)
 - [Nodes that come back at new addresses](new-addresses.md)
 - [Zones, and stopping behind a balancer](zones.md)
