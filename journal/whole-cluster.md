@@ -36,8 +36,8 @@ After that the sender set the pace, unless a host starved some node. Then 300M r
 
 | Found | Change | That stage alone |
 |---|---|---|
-| A put that needed a throttled store node shared it with up to 31 third replicas that nobody awaited | A busy third holder is left to repair, unless the second is late | The longest put was 17 s in the worst of four runs, and 7.6 s in the worst of the next eight |
-| `LinkPace` took a machine that was held up for a queue. One builder's puts took 2 s where another's took 0.2, and one copy lagged by 4 s | The rate doesn't fall while acknowledgements are overdue altogether | In the test's model, a link of 200 MB/s that is held up half the time carried 24 MB/s, and now 73. The other cases' queues moved by 1 ms at most once they had settled |
+| A put that needed a throttled store node shared it with up to 31 third replicas that nobody awaited | A busy third holder is left to repair, unless the second is late | The longest put was 17 s in the worst of four runs, and 7.6 s in the worst of the next eight. Those spared an idle third holder too |
+| `LinkPace` took a machine that was held up for a queue. One builder's puts took 2 s where another's took 0.2, and one copy lagged by 4 s | The rate doesn't fall while acknowledgements are overdue altogether | In the test's model, a link of 200 MB/s that is held up half the time carried 24 MB/s, and now 73. Steady links keep their queues. One that answers with 80 ms of jitter carries 29 MB/s for 22, with a queue of 50 ms for 2 |
 | `BulkPace` took the same for a slow disk, and fell to 4 MiB/s in two seconds. With two such nodes, one put took 42 s | A write may be late by four times what the node's own sleeps are | Only in a unit test |
 | The client sent up to a tenth of the parts again while its link was the limit, but not that one of 42 s, since every builder had such a part | It sends again once later parts have passed it, and only when nothing else is leaving | Only in a unit test |
 
