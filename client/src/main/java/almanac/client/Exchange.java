@@ -189,7 +189,8 @@ final class Exchange {
         int factor = turn != null && turn.hasOthers() ? PART_FROZEN_FACTOR : HttpNode.FROZEN_FACTOR;
         if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos, factor)) {
             moveOn(attempt, attempt.node().url() + " stopped answering.");
-        } else if (turn != null && turn.isOverdue(2 * patienceNanos)) {
+        } else if (turn != null && turn.isOverdue(2 * patienceNanos) && tried.size() == 1) {
+            // Only once, or leaving sound builders could use up the call's attempts.
             moveOn(attempt, attempt.node().url() + " is much slower than the other builders.");
         } else if (whereabouts != null && whereabouts.isLost()) {
             lostAttempts++;
