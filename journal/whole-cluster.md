@@ -53,3 +53,50 @@ Leaving the third replica to repair has a price. Under pressure a file is on two
 | As in CoDel, only a queue that has stood for 100 ms lowers the rate | The brake empties the queue now and then, so it never stood. The model's queues doubled or tripled |
 | A smaller hash table for zstd | A fifth faster on digits, but text and host names grew by a seventh |
 | An archive of the command's classes | Not built. The upload is opened after 0.6 s, and the first MB leaves after 1.1 to 1.5 |
+
+## The final runs
+
+Three machines sent the load, and a fourth of 8 cores the file. Its bare link to the builders gave 504 to 558 MB/s, so the packed file of 300M rows needs 6.2 s.
+
+```sh
+almanac bench edits --cluster cluster.json --rows 100k --tables 33333 --tenants 10k --edits 1233 --hot-edits 60 --keys 183k --probes 50 --start-at T --duration 80
+almanac bench replace --cluster cluster.json --cli --rows 300M --replaces 3 --pause 8 --tables 1 --edits 300 --hot-edits 300 --keys 50k --probes 100 --start-at T
+```
+
+The builds took turns in blocks of three, each on a new cluster. No sender's answer was wrong or lost, nor any of the load's in the first two blocks. In the third and with a billion rows, the load was stopped before its last check.
+
+| | Live, s | Of that after the last byte | The replaced table's lookups and edits visible, worst p99, ms | The others' |
+|---|---|---|---|---|
+| 5254fe8a | 15.4, 13.4, 12.5 | 2.0 to 3.3 | 69, 506 | 25, 130 |
+| 0.2.0, whose two copies don't fit 16 GB | 64.1, 71.3, 65.9 | 23 to 34 | 2,949, 1,917, and 587 refusals | 21, 206, on two of the three machines |
+| 6c20b933 | 16.0, 13.9, 15.8 | 2.4 to 4.4 | 56, 1,622 | 38, 199 |
+| The same, a billion rows | 47.7 | 10.6 | 63, 2,163 | 26, 129 |
+
+**The guards are missed,** as are the 2 s after the last byte, and the first MB in 0.5 s, which took 1.1 to 1.6. An echo's p99 was 14 ms in the first block and 21 in the third. In an earlier sitting, edits missed
+their guard with no upload at all. The replaced table is timed from the sender, whose cores and link are full. Its puts from another machine were acknowledged within 330 ms. The waits of 1.6 and 2.2 s were not traced.
+
+The sender is now the limit, with 7 of its 8 cores busy. With a billion rows, 2 s pass between the last fetch and the index, which was not traced, and the index takes 4 to 6.
+
+| 300M rows, a fault from 3 s to 16 s | None | Store slow | Builder slow | Serving node slow | Store frozen | Serving node frozen |
+|---|---|---|---|---|---|---|
+| Live on the other copies, s | 13.1 | 12.7 | 14.1 | 16.7 | 14.8 | 13.0 |
+
+A slow node ran for 5 ms in each 50. No run sent more bytes than that without a fault. The load ended early in the last. Its lookups, which don't fail over, waited up to 790 ms at p99 beside the slow serving node.
+A new table's first load took 12.5 s, where it took 23 and 30 on other machines before parts told the size.
+
+A storm of 10,000 uploads was live in 9.0 s. Nothing was changed for it. Of 170 a second, each was live in 132 ms at p99. 150M rows to 20 whole copies were not run.
+
+### Ten at once
+
+Five senders of 8 cores each ran `bench midnight --cli --large 2 --rate 34 --tables 500`, under the load.
+
+| | All live, s | Builders off their mean | Small uploads: median, p99, ms | One of 100,000 rows from a quiet machine: median, longest, ms |
+|---|---|---|---|---|
+| Before the large ones | | | 71 to 116, about 220 | 380, 960 |
+| 6c20b933 | 42, but **one sender's upload failed** | 22% | 170 to 326, 3,800 to 4,500 | 1,204, 7,211 |
+| And a part leaves a slow builder only once | 34 | 11% | 181 to 248, 5,200 to 6,000 | 427, 5,928 |
+
+The client had moved one part until its attempts were used up. Nothing was committed. No test covers that mend, and it ran only once.
+
+**The small uploads' p99 is far worse than [before](midnight.md#on-separate-machines),** and a few got 429. With senders of 4 cores it was 1.2 s. The busiest builder's cores were full, and up to 400 parts are now in flight where
+there were 240. Which of these is the cause was not traced.
