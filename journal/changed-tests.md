@@ -18,3 +18,26 @@ A model that had written none of these changes checked whether each test is as s
 | `ErasedBytesTest.fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` | As strict about the kept file, by reading, and weaker in one respect. It wanted the erasure to end while the table was unreadable, and now wants that only after a drop, since purged files may still be there |
 | `StoreRemovalTest.leavingNodeMayDie`, `ChangingListTest` | Right for the rule that only `--lost` gives a leaver up, by reading. The second gained the assertion that the reader asked for |
 | `HandEditsTest.removedRowConflictsWithALaterPutOfTheSameValues` | Right. Its last lines demanded the bug try24-1 |
+
+## The changes after 4eb30f6e
+
+Another model that had written none of them judged these, by reading.
+
+| Test | Verdict |
+|---|---|
+| `FullStoreAdditionTest` | As strict. It now removes the node's proof, which gives the unready node that its assertions were written for. A full node that keeps its proof is no longer met, even by chance |
+| `Auditor.checkRuns` | About as strict. The bound of 58 runs is now 49, plus the open uploads, two for each committer and one for each drop past the limit. That is tighter while those add up to less than nine, and looser beyond. Nothing bounds the drops |
+| `Seeds.playUntilMet`, `SimulationTest` | As strict about promises: every former seed is played, and any failure fails the test. Weaker about coverage, since a case may take 24 more seeds to be met |
+| `FeedHistoriesTest` and the model | Stricter: it models rules, sources, added columns and removals, and wants four more cases. Some former edits are now those writes, and a large file's bulk is in its keys |
+| `SmallUploadsTest`, the storm | As strict. Over 100 of the storm's uploads must still be open when the other tenant's ends, which must now happen within 100 writes |
+| `CommitsTest`, the spaced packs | As strict for a gap of 2 ms in place of 3: 25 to 35 packs in 60 ms, where it was 15 to 25 |
+| `StrandedNodesTest` | Two new cases were loosened with the code: a restart comes 4 s into the store's outage, and no longer 2 s. A process that dies sooner may have kept no awake copy |
+| `TenantRowCacheTest` | As strict. The cache is an eighth of the size, and a row takes about a ninth of the room. The greedy tenant still exceeds it |
+| `RowMatcherTest` | Stricter: differences, repeated keys, both codecs, row numbers in place of keys, and 150 tries. It no longer wants the kept rows in the file's order, which the code has given up |
+| `CutFilesTest`, `RetryMatrixTest`, `RetriedWrites` | Stricter. They count parts that are sent again, and have more writes and changes. One new case allows two outcomes |
+| `PacedSendingTest` | As strict. Its case for loopback moved to `PeerNetworkTest`, which checks both ends |
+| `PartnersTest`, `RowSetTest`, `ShelfFileTest`, `LayersTest` | As strict, for the new order of pieces, the index's files, a slot's head and the package `gzip` |
+| The routes' case for `cutFile` | As strict, with 8,000 lines in place of 200 |
+| `ExcerptTest`, `SplitterTest`, `SheddingTest`, `RepliesTest`, `OpenReadsTest`, `FailingBuildersTest`, `ValueTextsTest`, the page's limit on removals | The same assertions, through new signatures or set-up |
+| `CsvFilesTest`, the bomb | The same assertions. It passes `Inflaters.NONE`, so it doesn't bound the pieces of parallel inflation |
+| The checker's `restart_in_outage`, `lose_pointer` and `lose_store` | Stricter: all copies restart and must answer, and a fault follows each step. The first now waits 6 to 8 s before the restart, so it no longer has one at the outage's very start |
