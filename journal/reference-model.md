@@ -73,3 +73,5 @@ The model knows neither typed rules nor rules under a rename. `RulesTest` has th
 
 The auditor allowed ten runs beyond the 48 at which writes wait, and one story of 110 had eleven open uploads. It now allows a run for each upload that was open, and two for each committer.
 I first allowed no edit at all, and a fresh seed showed a batch that had been taken just before another committer passed the limit.
+
+The checker later found that the history counted the rows of a replace with later merges put in, and its reply without. The model had never judged that count, and now does.

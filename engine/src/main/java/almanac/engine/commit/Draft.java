@@ -246,16 +246,21 @@ final class Draft implements AutoCloseable {
         set(new Table(table.snapshot().edit(stored(), commit), table.base()));
     }
 
-    /** Makes the next version from another base. Without a request, the cluster itself does that. */
+    /** Makes the next version from an empty base. Without a request, the cluster itself does that. */
+    void replace(Commit.Kind kind, @Nullable Request request, Base base) {
+        replace(kind, request, 0, 0, null, base, List.of());
+    }
+
+    /** The same for an upload, whose reply counts so many rows. */
     void replace(
             Commit.Kind kind,
             @Nullable Request request,
             long upload,
+            long rows,
             @Nullable FileChanges changes,
             Base base,
             List<Run> edits) {
         long now = node.scheduler().wallMillis();
-        long rows = base.file().rows();
         Commit commit = new Commit(
                 kind,
                 revision,

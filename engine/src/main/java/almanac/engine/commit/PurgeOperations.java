@@ -95,7 +95,7 @@ public final class PurgeOperations {
             return new Outcome.Fenced();
         }
         if (table.exists()) {
-            draft.replace(Commit.Kind.DROP, null, 0, null, draft.nextBase(Base.NONE.content()), List.of());
+            draft.replace(Commit.Kind.DROP, null, draft.nextBase(Base.NONE.content()));
         }
         if (draft.generation() > 0) {
             new DraftPlacement(node, draft).remove();

@@ -111,7 +111,7 @@ final class Salvage {
             draft.set(withoutLostOutcomes(table, loss));
         } else if (operation instanceof Operation.OpenUpload(Upload upload, SmallFile _)) {
             // Unlike a drop that was asked for, this keeps the table's settings.
-            draft.replace(Commit.Kind.DROP, upload.request(), 0, null, draft.nextBase(Base.NONE.content()), List.of());
+            draft.replace(Commit.Kind.DROP, upload.request(), draft.nextBase(Base.NONE.content()));
         } else {
             operations.apply(draft).apply(operation);
         }

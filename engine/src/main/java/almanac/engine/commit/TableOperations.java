@@ -81,7 +81,7 @@ final class TableOperations {
     private Outcome create(Request request, Schema schema) {
         if (!table.exists()) {
             Base base = table.base().create(draft.nextVersion(), schema);
-            draft.replace(Commit.Kind.CREATE, request, 0, null, base, List.of());
+            draft.replace(Commit.Kind.CREATE, request, base);
             placement.giveHolders();
         } else if (!table.schema().hasShapeOf(schema)) {
             throw ErrorCode.TABLE_EXISTS.because("The table exists with key "
@@ -98,7 +98,7 @@ final class TableOperations {
         node.catalog().awaitRevision(draft.generation());
         byte[] settings =
                 Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
-        draft.replace(Commit.Kind.DROP, request, 0, null, draft.nextBase(new Base.Dropped(settings)), List.of());
+        draft.replace(Commit.Kind.DROP, request, draft.nextBase(new Base.Dropped(settings)));
         placement.remove();
         return new Outcome.Committed(draft.table().version());
     }

@@ -344,6 +344,7 @@ final class UploadOperations {
                         : restores ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request(),
                 upload.id(),
+                UploadResult.rowsOf(upload, replacement),
                 replacement.knownChanges(),
                 new Succession(node, history, draft, upload, work)
                         .baseWith(

@@ -49,7 +49,7 @@ public record UploadResult(
                 version,
                 work.rebased().terms().base(),
                 !before.exists(),
-                replaces ? replacement.rowsSent() : replacement.file().rows(),
+                rowsOf(upload, replacement),
                 replaces
                         ? upload.checks().originIn(before).rows()
                         : before.base().file().rows(),
@@ -61,6 +61,13 @@ public record UploadResult(
                 replacement.skipped(),
                 upload.checks().laterMerges(before),
                 work.isRepeat() && preview == null ? before.lineage().tenure().upload() : null);
+    }
+
+    /** A replace counts its file as it was sent, without later merges. */
+    public static long rowsOf(Upload upload, Replacement replacement) {
+        return upload.plan() instanceof UploadPlan.Replace
+                ? replacement.rowsSent()
+                : replacement.file().rows();
     }
 
     public UploadResult withoutSamples() {

@@ -404,6 +404,7 @@ final class Auditor {
                 }
                 case Intent.Replace _, Intent.Restore _ -> {
                     replaced = meet(ask, commit.upload());
+                    replaced.check(commit);
                     Lineage lineage = saved.lineage();
                     replaced.checkRepeat(
                             lineage.wholeAt() == saved.version()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
+import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileChanges;
 import almanac.reference.Count;
 import almanac.reference.Edited;
@@ -97,6 +98,10 @@ final class Replaced {
                 edited,
                 version,
                 erased);
+    }
+
+    void check(Commit commit) {
+        assertThat(commit.rows()).as("the rows in the history").isEqualTo(sizes.rows());
     }
 
     void check(UploadResult result) {
