@@ -80,6 +80,12 @@ final class RowPage {
         }
     }
 
+    /** Erases the rows that have no hits, and fades the others'. */
+    synchronized void age() {
+        evict(BYTES + 1);
+        Arrays.fill(entries, end, entries.length, (byte) 0);
+    }
+
     private int find(long hash, long file, byte[] key) {
         // Each entry's place depends on the last, so the walk would take its cache misses one by one.
         for (int at = 0, limit = end; at < limit; at += CACHE_LINE_BYTES) {

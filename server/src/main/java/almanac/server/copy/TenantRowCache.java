@@ -23,6 +23,9 @@ final class TenantRowCache implements RowCache {
     /** Each round forgets one part in so many of the hits. */
     private static final int REMEMBERED_ROUNDS = 40;
 
+    /** Each page ages once in so many, five minutes. A row that nobody finds, such as a purged one, is erased by the fourth time. */
+    static final int AGING_ROUNDS = 1200;
+
     private static final Share NO_ROOM = new Share() {
         @Override
         public byte @Nullable [] get(long file, byte[] key) {
@@ -95,6 +98,7 @@ final class TenantRowCache implements RowCache {
     private final long mostBytes;
     private final Map<String, Own> shares = new ConcurrentHashMap<>();
     private volatile long bytes;
+    private int agingPlace;
 
     /** The seed is secret, so that nobody can choose keys that collide. */
     TenantRowCache(long mostBytes, long seed) {
@@ -125,7 +129,11 @@ final class TenantRowCache implements RowCache {
         int mostIdle = shares.size() < mostBytes / 4 / LEAST_SHARE_BYTES ? IDLE_ROUNDS : IDLE_ROUNDS / 60;
         shares.values().removeIf(share -> share.idleRounds++ > mostIdle);
         List<Own> all = new ArrayList<>(shares.values());
+        agingPlace = (agingPlace + AGING_ROUNDS - 1) % AGING_ROUNDS;
         for (Own share : all) {
+            for (int place = agingPlace; place < share.pages.length; place += AGING_ROUNDS) {
+                share.pages[place].age();
+            }
             share.usedBytes =
                     Arrays.stream(share.pages).mapToLong(RowPage::usedBytes).sum();
             share.grantedBytes = 0;

@@ -62,6 +62,20 @@ class TenantRowCacheTest {
     }
 
     @Test
+    void rowsOfAPurgedFileGoThoughTheirTenantStaysBusyAndHasRoom() {
+        byte[] key = "alice".getBytes(UTF_8);
+        cache.of("acme").put(99, key, "secret".getBytes(UTF_8));
+        IntStream.range(0, 100)
+                .forEach(_ -> assertThat(cache.of("acme").get(99, key)).isNotNull());
+        read("acme", 0, 10);
+        for (int round = 0; round < 4 * TenantRowCache.AGING_ROUNDS; round++) {
+            assertThat(read("acme", 0, 10)).isEqualTo(10);
+            cache.divide();
+        }
+        assertThat(cache.of("acme").get(99, key)).isNull();
+    }
+
+    @Test
     void whateverItGivesWasPutForThatFileAndKey() {
         Random random = new Random(2);
         int hits = 0;
