@@ -114,6 +114,7 @@ public final class Copies {
         calls.answer(Traffic.AskRead.class, traffic::answer);
         follower.start(beginRun);
         hot.start();
+        new Outlines(scheduler, disk, copies.all()).start();
         Tasks.repeat(scheduler, "staged files", Loads.RETRY_MILLIS, this::tidy);
         Tasks.repeat(scheduler, "damaged copies", Loads.RETRY_MILLIS, this::reloadDamaged);
     }

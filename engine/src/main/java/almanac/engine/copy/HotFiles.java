@@ -26,7 +26,7 @@ final class HotFiles {
     private static final long LOOK_MILLIS = 50;
 
     /** What is held gives way only to what is so many times as busy. */
-    private static final int HELD_ADVANTAGE = 2;
+    static final int HELD_ADVANTAGE = 2;
 
     /** Edits wait for this, so it is for files that take about as long to copy. */
     private static final long PREPARE_MILLIS = 20;

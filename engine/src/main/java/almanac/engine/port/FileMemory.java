@@ -35,6 +35,9 @@ public interface FileMemory {
      */
     CompletableFuture<MemorySegment> holdCopy(MemorySegment spilled, boolean isNew);
 
+    /** The same for bytes on the heap. */
+    MemorySegment holdCopy(byte[] bytes);
+
     void letGoOfCopy(MemorySegment copy);
 
     /** As {@link almanac.format.keyed.Pages#request}. */

@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.port.FileMemory;
 import almanac.format.keyed.KeyedFile;
+import almanac.format.keyed.Outline;
 import almanac.format.keyed.Pages;
 import almanac.format.rows.Source;
 import java.lang.foreign.MemorySegment;
@@ -42,6 +43,7 @@ public final class Residence implements Pages {
     private volatile int heldFiles;
 
     private volatile boolean held;
+    private volatile @Nullable Outline outline;
 
     /** Whether all of it was read since memory was last scarce. */
     volatile boolean cached = true;
@@ -63,6 +65,24 @@ public final class Residence implements Pages {
     @Override
     public void await(MemorySegment file, long offset, int length) {
         memory.await(file, offset, length);
+    }
+
+    @Override
+    public @Nullable Outline outline() {
+        return outline;
+    }
+
+    /** Of its one keyed file, on a thread that may wait for the disk. A {@link #letGoOfOutline} must follow. */
+    public void holdOutline(KeyedFile file) {
+        outline = new Outline(file, memory.holdCopy(Outline.read(file)));
+    }
+
+    public void letGoOfOutline() {
+        Outline last = outline;
+        outline = null;
+        if (last != null) {
+            memory.letGoOfCopy(last.entries());
+        }
     }
 
     public Place place() {

@@ -66,6 +66,12 @@ final class FakeMemory implements FileMemory {
     }
 
     @Override
+    public MemorySegment holdCopy(byte[] bytes) {
+        heldBytes += bytes.length;
+        return MemorySegment.ofArray(bytes);
+    }
+
+    @Override
     public void letGoOfCopy(MemorySegment copy) {
         heldBytes -= copy.byteSize();
     }

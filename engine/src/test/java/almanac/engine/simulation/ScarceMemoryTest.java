@@ -212,6 +212,26 @@ class ScarceMemoryTest {
         });
     }
 
+    @Test
+    void keyOfASmallTableOnTheDiskCostsOneReadWhereItsOutlineFits() {
+        Scene.small(scene -> {
+            Machine node = scene.cluster.machine("serve-1");
+            FakeMemory memory = node.disk.memory;
+            memory.bytes = 0;
+            memory.cachedRows = 0;
+            scene.replace("", file(10_000, FIRST));
+            for (int reads : List.of(2, 1, 2, 1)) {
+                memory.bytes = reads == 1 ? 100_000 : 0;
+                scene.outside.sleep(3000);
+                memory.diskReads = 0;
+                lookUp(scene, node, TABLE, FIRST, 1);
+                assertThat(memory.diskReads).isEqualTo(10 * KEYS.count() * reads);
+            }
+            scene.drop();
+            scene.cluster.within(3000, "nothing is held", () -> memory.heldBytes == 0);
+        });
+    }
+
     private static Machine withRoomForOne(Scene scene) {
         Machine node = scene.cluster.machine("serve-1");
         scene.replace("", file(40, FIRST));

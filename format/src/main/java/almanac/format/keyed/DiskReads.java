@@ -27,7 +27,13 @@ final class DiskReads {
                             == 1)
                     .toArray();
         }
-        fetch(layer, left, (file, hash) -> file.layout().indexSpan(hash, hash));
+        fetch(layer, left, (file, hash) -> {
+            Outline outline = file.outline();
+            return outline == null ? file.layout().indexSpan(hash, hash) : outline.groupSpan(hash);
+        });
+        left = Arrays.stream(left)
+                .filter(hash -> layer.fileFor(hash).outline() == null)
+                .toArray();
         fetch(layer, left, KeyedFile::bucketSpan);
     }
 
@@ -35,7 +41,7 @@ final class DiskReads {
         long[] spans = Arrays.stream(hashes)
                 .map(hash -> spanOf.applyAsLong(layer.fileFor(hash), hash))
                 .toArray();
-        for (int at = 1; at < spans.length; at++) {
+        for (int at = 0; at < spans.length; at++) {
             KeyedFile file = layer.fileFor(hashes[at]);
             requireNonNull(file.pages()).request(file.bytes(), Span.start(spans[at]), Span.length(spans[at]));
         }

@@ -123,6 +123,10 @@ public final class FileLayout {
         return indexOffset(buckets) + Integer.BYTES;
     }
 
+    int recordBytes() {
+        return recordsEnd - recordsOffset();
+    }
+
     /** The span of the index that covers a range of hashes, with the offset at which its last bucket ends. */
     public long indexSpan(long firstHash, long lastHash) {
         int start = indexOffset(bucket(firstHash));
@@ -197,7 +201,7 @@ public final class FileLayout {
         return filtered ? (int) (rows >>> 2) + 1 : 0;
     }
 
-    private static CorruptFileException damage(String piece) {
+    static CorruptFileException damage(String piece) {
         return new CorruptFileException(piece + " of a table's file fails its check");
     }
 

@@ -62,12 +62,20 @@ public final class KeyedFile {
 
     /** For a thread that may wait for the disk. */
     public byte[] toArray() {
-        MemorySegment all = bytes;
+        return read(Span.of(0, (int) bytes.byteSize()));
+    }
+
+    byte[] read(long span) {
         if (pages != null && pages.isOnDisk()) {
-            pages.request(all, 0, (int) all.byteSize());
-            pages.await(all, 0, (int) all.byteSize());
+            pages.request(bytes, Span.start(span), Span.length(span));
+            pages.await(bytes, Span.start(span), Span.length(span));
         }
-        return all.toArray(ValueLayout.JAVA_BYTE);
+        return copy(span);
+    }
+
+    /** Null unless it is on the disk, and a lookup can do without its index. */
+    public @Nullable Outline outline() {
+        return pages != null && pages.isOnDisk() ? pages.outline() : null;
     }
 
     /** Null if it is always in memory. */

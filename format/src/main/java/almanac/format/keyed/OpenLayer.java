@@ -52,17 +52,18 @@ public record OpenLayer(
         return count;
     }
 
-    /** Waits until what a lookup of the first so many hashes will read is in memory. */
-    public void fetch(long[] hashes, int keys) {
+    /** Waits until what a lookup of the first so many hashes will read is in memory. Returns whether any file is on the disk. */
+    public boolean fetch(long[] hashes, int keys) {
         if (onHeap != null) {
-            return;
+            return false;
         }
         for (KeyedFile file : files) {
             if (file.isOnDisk()) {
                 DiskReads.fetch(this, hashes, keys);
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     /** The slice must lie within one file. */

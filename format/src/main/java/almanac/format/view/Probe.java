@@ -10,6 +10,7 @@ import almanac.format.keyed.Found;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.OpenLayer;
+import almanac.format.keyed.Outline;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSearch;
 import almanac.format.rows.StripeSet;
@@ -95,8 +96,13 @@ final class Probe {
         loaded += sum;
     }
 
-    void base(OpenLayer base) {
-        base.fetch(hashes, openCount);
+    void base(OpenLayer base, KeyHash hash) {
+        if (base.fetch(hashes, openCount)) {
+            for (int at = 0; at < openCount && found.size() <= maxBytes; at++) {
+                takeFileRow(open[at], findFetched(base.fileFor(hashes[at]), hash, at));
+            }
+            return;
+        }
         int[] all = new int[openCount];
         for (int at = 0; at < openCount; at++) {
             all[at] = at;
@@ -265,6 +271,18 @@ final class Probe {
         byte[] bytes = found.reserve(rowEnd + Span.length(row) + Span.length(partial[index]));
         int end = EntryBytes.overlay(bytes, Span.start(partial[index]), bytes, Span.start(row), rowEnd, bytes, rowEnd);
         spans[index] = found.keep(Span.of(rowEnd, end - rowEnd));
+    }
+
+    private long findFetched(KeyedFile file, KeyHash hash, int at) {
+        Outline outline = file.outline();
+        if (outline == null) {
+            return find(file, file.bucketSpan(hashes[at]), at);
+        }
+        long group = outline.groupSpan(hashes[at]);
+        int end = Math.addExact(found.size(), Span.length(group));
+        outline.copyGroup(hash, hashes[at], group, found.reserve(end), found.size());
+        return KeyedFile.search(
+                found.array(), found.size(), end, keys.bytes(), keys.start(open[at]), keys.length(open[at]));
     }
 
     private long find(KeyedFile file, long bucket, int at) {

@@ -190,7 +190,7 @@ public final class TableView {
                 probe.takeFileRows(places, found);
             }
         } else if (base != null) {
-            probe.base(base);
+            probe.base(base, hash);
         } else if (rows != null) {
             probe.base(rows);
         }

@@ -177,10 +177,19 @@ final class CopyMemory implements FileMemory {
         return Threads.submit(isNew && spilled.byteSize() <= READ_BYTES ? Runnable::run : mover, () -> {
             request(spilled, 0, (int) spilled.byteSize());
             await(spilled, 0, (int) spilled.byteSize());
-            MemorySegment copy = allocate(spilled.byteSize()).copyFrom(spilled);
-            heldBytes.addAndGet(copy.byteSize());
-            return copy;
+            return copyOf(spilled);
         });
+    }
+
+    @Override
+    public MemorySegment holdCopy(byte[] bytes) {
+        return copyOf(MemorySegment.ofArray(bytes));
+    }
+
+    private MemorySegment copyOf(MemorySegment bytes) {
+        MemorySegment copy = allocate(bytes.byteSize()).copyFrom(bytes);
+        heldBytes.addAndGet(copy.byteSize());
+        return copy;
     }
 
     /** Until the collector frees it, it counts as other processes' memory does. */
