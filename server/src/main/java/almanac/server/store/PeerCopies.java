@@ -90,12 +90,7 @@ final class PeerCopies {
     }
 
     private boolean copySmall(Replica peer, List<Seal> seals, Purpose purpose) {
-        List<Wire.Range> ranges = seals.stream()
-                .map(seal -> new Wire.Range(seal.name(), Wire.Range.SEALED, 0))
-                .toList();
-        List<Wire.Answer> answers = Wire.ANSWERS.decode(
-                line.post(peer.node(), Wire.READ, Wire.RANGES.encode(ranges), Patience.with(Lane.BULK, peer))
-                        .join());
+        List<Wire.Answer> answers = readSealed(peer, seals);
         List<CompletableFuture<Void>> saves = new ArrayList<>();
         for (int i = 0; i < seals.size(); i++) {
             if (answers.get(i).found() == Wire.Found.YES) {
@@ -111,10 +106,26 @@ final class PeerCopies {
         String name = seal.name();
         Wire.Found found = Downloads.fetch(
                 line, peer, name, false, source -> objects.saveLarge(name, source, purpose, improves(seal)));
-        if (found == Wire.Found.UNSURE) {
+        if (found == Wire.Found.UNSURE && stillHas(peer, seal)) {
             throw new IOException(
                     "could not copy " + name + " from " + peer.node().id());
         }
+    }
+
+    /** The peer needn't vouch for an absence, since there is nothing to copy from it either way. */
+    private boolean stillHas(Replica peer, Seal seal) {
+        Wire.Found found = readSealed(peer, List.of(seal)).getFirst().found();
+        return found != Wire.Found.NO && found != Wire.Found.UNSURE;
+    }
+
+    /** Only small objects come with their bytes. */
+    private List<Wire.Answer> readSealed(Replica peer, List<Seal> seals) {
+        List<Wire.Range> ranges = seals.stream()
+                .map(seal -> new Wire.Range(seal.name(), Wire.Range.SEALED, 0))
+                .toList();
+        return Wire.ANSWERS.decode(
+                line.post(peer.node(), Wire.READ, Wire.RANGES.encode(ranges), Patience.with(Lane.BULK, peer))
+                        .join());
     }
 
     private Predicate<@Nullable Stored> improves(Seal offered) {

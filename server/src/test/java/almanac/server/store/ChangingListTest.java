@@ -9,6 +9,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.StoreEpoch;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,28 @@ class ChangingListTest {
             stale.put("small", new byte[3], Lane.PROMPT).join();
             assertThatThrownBy(() -> stale.get("none", 0, 3, Lane.BULK).join())
                     .hasCauseInstanceOf(MissingObjectException.class);
+        }
+    }
+
+    @Test
+    void nodeCatchesUpPastALargeObjectThatFencedPeersDeleteAfterListingIt() throws IOException {
+        try (StoreCluster cluster = new StoreCluster(folder, 3, Map.of()).startAll()) {
+            cluster.enter(StoreEpoch.first(1, THREE, List.of()));
+            cluster.stop(2);
+            cluster.client().put("deleted", new byte[1 << 20], Lane.BULK).join();
+            cluster.client().put("kept", new byte[3], Lane.BULK).join();
+            for (int peer : List.of(0, 1)) {
+                // So that it lists the object, and can't send it yet.
+                Files.move(cluster.folderOf(peer).resolve("large"), folder.resolve("away-" + peer));
+            }
+            cluster.start(2);
+            StoreCluster.await("it has the listing", () -> cluster.status(2, "repair_backlog") > 0);
+
+            cluster.node(0).catalog().remove("deleted");
+            cluster.node(1).catalog().remove("deleted");
+
+            StoreCluster.await("it is ready", cluster.node(2)::isReady);
+            assertThat(cluster.sealsAt(2, "")).extracting(Seal::name).containsExactly("kept");
         }
     }
 
