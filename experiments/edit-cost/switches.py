@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""switches.py ROUNDS 'VARIANT,VARIANT' OPTIONS OF `bench edits`: switches one run between the variants of spacing.patch."""
+"""switches.py ROUNDS 'VARIANT,VARIANT' OPTIONS OF `bench edits`: switches one run between the variants of spacing.patch or hops.patch."""
 import collections, csv, glob, os, random, re, statistics, subprocess, sys, tempfile, time
 rounds, variants, window = int(sys.argv[1]), sys.argv[2].split(","), 4
 work = tempfile.mkdtemp(dir=os.environ.get("WORK", "."))
@@ -18,6 +18,8 @@ def sample():
                 name, sched = re.sub(r"[-#]?\d+", "", read(task + "/comm").strip()), read(task + "/schedstat").split()
                 if sched: found[task] = (words[-2].split("-")[0], name, int(sched[0]))
     return found, time.time()
+def sums():
+    return {name: (int(count), int(nanos)) for name, count, nanos in map(str.split, read(work + "/trial.sums").splitlines())}
 order = [variant for _ in range(rounds) for variant in random.sample(variants, len(variants))]
 switch(order[0])
 env = os.environ | {"ALMANAC_JAVA_OPTIONS": os.environ.get("ALMANAC_JAVA_OPTIONS", "") + f" -Dtrial={work}/trial"}
@@ -32,17 +34,24 @@ row(0)
 results, threads = collections.defaultdict(list), collections.Counter()
 for number, variant in enumerate(order):
     switch(variant); time.sleep(0.3)
-    before, start = sample(); line = row(number + 1); after, end = sample()
-    figures = collections.Counter({key: float(value) for key, value in line.items() if key != "errors"})
+    hops = sums(); before, start = sample(); line = row(number + 1); after, end = sample()
+    figures = collections.Counter({key: float(value or 0) for key, value in line.items() if key != "errors"})
     for task, (role, name, nanos) in after.items():
         cores = (nanos - before.get(task, (0, 0, 0))[2]) / 1e9 / (end - start)
         for key in ["jit"] if "Compiler" in name else ["all", role]: figures[key] += cores
+        if role == "commit" and name.startswith("ForkJoin"): figures["engine"] += cores
         if variant == variants[-1]: threads[role + "/" + name[:12]] += cores / rounds
+    for hop, (count, nanos) in sums().items():
+        count, nanos = count - hops.get(hop, (0, 0))[0], nanos - hops.get(hop, (0, 0))[1]
+        figures["hop " + hop], figures["rate " + hop] = nanos / max(1, count) / 1e6, count / (end - start)
     results[variant].append(figures)
-print("exit", bench.wait(), "| variant | cores: all (each) pointer commit serve store build jit | edits/s | p50, p99: hot, others, visible, lookups")
+HOPS = "parse inbox read queue draft flight put swap node".split()
+print("exit", bench.wait(), "| cores: all pointer commit serve store build jit engine | edits/s | p50,p99: hot, others, visible, lookups | rounds/s, ms:", *HOPS)
 for variant in variants:
-    of = lambda pattern: statistics.median(sum(v for k, v in f.items() if re.fullmatch(pattern, k)) for f in results[variant])
-    print(variant, f"| {of('all'):.2f} (" + " ".join(f"{f['all']:.1f}" for f in results[variant]) + ")", *(f"{of(k):.2f}" for k in "pointer commit serve store build jit".split()),
-          f"| {of('.*ack.*count') / window:.0f} |", *(f"{of(s + '_p50_ms'):.1f},{of(s + '_p99_ms'):.1f}" for s in (".*ack.*replaced", ".*ack.*others", ".*visible.*others", "lookup.*others")))
+    each = lambda pattern: [sum(v for k, v in f.items() if re.fullmatch(pattern, k)) for f in results[variant]]
+    of = lambda pattern: statistics.median(each(pattern))
+    print(variant, "|", *(f"{of(k):.2f}" for k in "all pointer commit serve store build jit engine".split()), "|", *(f"{n / window / 1000:.1f}k" for n in each(".*ack.*count")), "|",
+          *(f"{of(s + '_p50_ms'):.1f},{of(s + '_p99_ms'):.1f}" for s in (".*ack.*replaced", ".*ack.*others", ".*visible.*others", "lookup.*others") if of(s + "_p50_ms")),
+          f"| {of('rate put'):.0f}", *(f"{of('hop ' + hop):.1f}" for hop in HOPS))
 print("; ".join(f"{name} {cores:.2f}" for name, cores in threads.most_common(12)))
 subprocess.run(["rm", "-rf", work])
