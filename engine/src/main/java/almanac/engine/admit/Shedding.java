@@ -56,8 +56,8 @@ public final class Shedding {
                 wasGivenUp ? limit * NARROWING : limit + (double) narrowest / WIDEST_FACTOR, narrowest, widest);
     }
 
-    /** Whether so many are in hand, or have been given up lately, that it pays to look for each request's client. */
+    /** Whether it pays to look for each request's client, which delays the request. However many are in hand, it doesn't until one has been given up. */
     public synchronized boolean isStrained() {
-        return inHand > narrowest || limit < widest / 4.0;
+        return (inHand > narrowest && limit < widest) || limit < widest / 4.0;
     }
 }

@@ -2,6 +2,7 @@ package almanac.engine.commit;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
@@ -12,12 +13,13 @@ import almanac.engine.storage.Portions;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
+import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -41,8 +43,14 @@ final class EarlyReads {
     /** More than this can only be left over from edits that failed. */
     private static final int MOST_KEPT = 20_000;
 
+    /** A longer filter is read page by page, as edits need it. This one has about a megabyte. */
+    private static final int MOST_FILTERED_ROWS = 500_000;
+
     /** A key's value in the oldest runs of a list. */
     private record InRuns(List<Run> runs, @Nullable Value value) {}
+
+    /** The large ones among a snapshot's runs of outcomes, which each edit until the next commit is tried against. */
+    private record LargeOutcomes(Snapshot of, List<Layer> layers, InRuns absence) {}
 
     private record InFile(FileRef base, byte @Nullable [] row) {}
 
@@ -55,9 +63,11 @@ final class EarlyReads {
     private final Map<Key, InRuns> entries = new HashMap<>();
     private final Map<Key, InFile> fileRows = new HashMap<>();
     private List<Waiting> gathered = new ArrayList<>();
+    private @Nullable LargeOutcomes largeOutcomes;
     private int reads;
+    private int merges;
 
-    /** {@code onRead} gets the edits back, whether or not their reads succeeded. */
+    /** {@code onRead} gets the writes back, whether or not their reads succeeded. */
     EarlyReads(Node node, Budget budget, TableName name, Supplier<Table> latest, Consumer<List<Waiting>> onRead) {
         this.latest = latest;
         this.node = node;
@@ -66,14 +76,22 @@ final class EarlyReads {
         this.onRead = onRead;
     }
 
-    /** Returns whether it takes the write. It doesn't if there is nothing to gain. */
+    /** Returns whether it takes the write. It doesn't if there is nothing to read. */
     boolean offer(Waiting waiting) {
+        if (waiting.write().operation() instanceof Operation.Compact compact) {
+            merges++;
+            node.scheduler().start("read ahead", () -> {
+                Tasks.attempt("read ahead", () -> readFor(compact));
+                merges--;
+                onRead.accept(List.of(waiting));
+            });
+            return true;
+        }
         Table table = latest.get();
         if (!(waiting.write().operation() instanceof Operation.EditRows rows)
                 || rows.edits().size() > 1
                 || !table.exists()
-                || (!rows.edits().getFirst().readsRow()
-                        && !startsLarge(table.snapshot().outcomes()))) {
+                || (!rows.edits().getFirst().readsRow() && isNewToLargeRuns(table, rows.request()))) {
             return false;
         }
         gathered.add(waiting);
@@ -85,7 +103,7 @@ final class EarlyReads {
     }
 
     boolean isIdle() {
-        return reads == 0;
+        return reads == 0 && merges == 0;
     }
 
     /** For when no edit waits. */
@@ -93,6 +111,7 @@ final class EarlyReads {
         outcomes.clear();
         entries.clear();
         fileRows.clear();
+        largeOutcomes = null;
     }
 
     Map<Key, Value> outcomes(LayerReader layers, Table table, Collection<Key> keys) {
@@ -121,18 +140,21 @@ final class EarlyReads {
 
     private static Map<Key, Value> find(
             LayerReader layers, List<Run> runs, Collection<Key> keys, Map<Key, InRuns> ahead) {
+        if (ahead.isEmpty()) {
+            return layers.find(Run.layers(runs), keys, Lane.PROMPT);
+        }
         Map<Key, Value> found = new HashMap<>();
         Map<Integer, List<Key>> byRunsRead = new TreeMap<>();
-        IdentityHashMap<List<Run>, Boolean> stillThere = new IdentityHashMap<>();
+        IdentityHashMap<List<Run>, Integer> stillThere = new IdentityHashMap<>();
         for (Key key : keys) {
             InRuns known = ahead.remove(key);
-            int read = known != null
-                            && stillThere.computeIfAbsent(
-                                    known.runs(), oldest -> Collections.indexOfSubList(runs, oldest) == 0)
-                    ? known.runs().size()
-                    : 0;
-            if (read > 0 && known != null && known.value() != null) {
-                found.put(key, known.value());
+            int read = known == null ? 0 : stillThere.computeIfAbsent(known.runs(), were -> sameAtStart(were, runs));
+            if (known != null && known.value() != null) {
+                // Which of the runs had it isn't known, and their merge may have dropped it.
+                read = read == known.runs().size() ? read : 0;
+                if (read > 0) {
+                    found.put(key, known.value());
+                }
             }
             byRunsRead.computeIfAbsent(read, _ -> new ArrayList<>()).add(key);
         }
@@ -140,6 +162,45 @@ final class EarlyReads {
         byRunsRead.forEach((read, some) ->
                 found.putAll(layers.find(Run.layers(runs.subList(read, runs.size())), some, Lane.PROMPT)));
         return found;
+    }
+
+    private static int sameAtStart(List<Run> some, List<Run> others) {
+        int same = 0;
+        while (same < Math.min(some.size(), others.size()) && some.get(same).equals(others.get(same))) {
+            same++;
+        }
+        return same;
+    }
+
+    /** False if the cached filters can't tell. They nearly always can, and then the edit waits for no other's reads. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isNewToLargeRuns(Table table, Request request) {
+        List<Run> runs = table.snapshot().outcomes();
+        if (runs.isEmpty() || !isLarge(runs.getFirst())) {
+            return true;
+        }
+        if (largeOutcomes == null || largeOutcomes.of() != table.snapshot()) {
+            List<Run> large = largeOf(runs);
+            largeOutcomes = new LargeOutcomes(table.snapshot(), Run.layers(large), new InRuns(large, null));
+        }
+        Key key = Key.of(table.hash(), request.key());
+        boolean isNew = node.layers().areKnownToLack(largeOutcomes.layers(), key);
+        if (isNew) {
+            keep(outcomes, key, largeOutcomes.absence(), 0);
+        }
+        return isNew;
+    }
+
+    /** Its draft needs its claim in the mirror, and the drafts after it need the new run's filters. */
+    private void readFor(Operation.Compact compact) {
+        compact.guards().forEach(guard -> node.catalog().awaitRevision(guard.generation()));
+        Run run = compact.output();
+        Snapshot snapshot = latest.get().snapshot();
+        Run input = compact.inputs().getFirst();
+        if ((snapshot.outcomes().contains(input) || snapshot.edits().contains(input))
+                && run.inserts().rows() + run.deletes().rows() <= MOST_FILTERED_ROWS) {
+            node.layers().cacheFilters(Run.layers(List.of(run)), Lane.PROMPT);
+        }
     }
 
     private void readGathered() {
@@ -197,13 +258,8 @@ final class EarlyReads {
         }
     }
 
-    /** The small runs after the last large one are cached, and soon merged. */
     private void readLarge(LayerReader layers, List<Run> runs, List<Key> keys, Map<Key, InRuns> into) {
-        int end = runs.size();
-        while (end > 0 && !isLarge(runs.get(end - 1))) {
-            end--;
-        }
-        List<Run> large = runs.subList(0, end);
+        List<Run> large = largeOf(runs);
         Map<Key, Value> found = layers.find(Run.layers(large), keys, Lane.PROMPT);
         for (Key key : keys) {
             Value value = found.get(key);
@@ -220,8 +276,13 @@ final class EarlyReads {
         }
     }
 
-    private boolean startsLarge(List<Run> runs) {
-        return !runs.isEmpty() && isLarge(runs.getFirst());
+    /** The small runs after the last large one are cached, and soon merged. */
+    private List<Run> largeOf(List<Run> runs) {
+        int end = runs.size();
+        while (end > 0 && !isLarge(runs.get(end - 1))) {
+            end--;
+        }
+        return runs.subList(0, end);
     }
 
     private boolean isLarge(Run run) {

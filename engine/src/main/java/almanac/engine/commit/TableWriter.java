@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * <p>If the swap fails or gets no answer, the batch starts over. Either its next swap applies, which fences the first, or
  * it comes to read a snapshot in which it finds its own outcomes. So no outcome rests on a guess.
  *
- * <p>A batch of edits may <em>follow</em> one that is still in flight: it is drafted on that one's snapshot, and its swap
+ * <p>A batch of edits, or a merge, may <em>follow</em> one that is still in flight: it is drafted on that one's snapshot, and its swap
  * requires that one's pointer, which no other swap ever writes. So whatever fences a batch fences all that follow it. A
  * follower that meets any trouble goes back to the queue.
  */
@@ -73,7 +73,10 @@ final class TableWriter {
     private final EarlyReads earlyReads;
     private int tasks;
     private long busyUntilMillis = Long.MIN_VALUE;
-    /** The last commit in flight, while another may follow it. */
+    /** The last commit in flight. */
+    private @Nullable Flight newest;
+
+    /** The same, while another may follow it. */
     private @Nullable Flight last;
     /** How many commits have failed. One that was drafted before the latest of those gets no follower. */
     private long failures;
@@ -119,11 +122,10 @@ final class TableWriter {
         this.name = name;
         this.merges = merges;
         this.afterTask = afterTask;
-        this.earlyReads =
-                new EarlyReads(node, budget, name, () -> requireNonNull(state).table(), read -> {
-                    queue.addAll(read);
-                    carryOn();
-                });
+        this.earlyReads = new EarlyReads(node, budget, name, this::likelyTable, read -> {
+            queue.addAll(read);
+            carryOn();
+        });
     }
 
     void add(Waiting waiting) {
@@ -144,7 +146,7 @@ final class TableWriter {
 
     private void carryOn() {
         Flight ahead = last;
-        if (ahead != null && isEditNext()) {
+        if (ahead != null && mayNextFollow()) {
             last = null;
             start(() -> follow(ahead));
         } else if (tasks == 0 && !queue.isEmpty()) {
@@ -167,12 +169,21 @@ final class TableWriter {
         });
     }
 
+    /** That on which the next draft will most likely be made. */
+    private Table likelyTable() {
+        return newest != null ? newest.next().table() : requireNonNull(state).table();
+    }
+
     private boolean isBusy() {
         return node.nowMillis() < busyUntilMillis;
     }
 
     private boolean isEditNext() {
         return !queue.isEmpty() && queue.element().isEdit();
+    }
+
+    private boolean mayNextFollow() {
+        return !queue.isEmpty() && queue.element().mayFollow();
     }
 
     private void drain() {
@@ -316,7 +327,7 @@ final class TableWriter {
             try (Draft draft = draftOn(before);
                     Charge charge = chargeFor(open)) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
-                boolean mayBeFollowed = open.getFirst().isEdit() && outcomes.size() == open.size();
+                boolean mayBeFollowed = open.getFirst().mayFollow() && outcomes.size() == open.size();
                 if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), mayBeFollowed)) {
                     answer(open, outcomes);
                 }
@@ -324,12 +335,12 @@ final class TableWriter {
         }
     }
 
-    /** One try at the edits that are next, on top of a commit that may yet fail. */
+    /** One try at the writes that are next, on top of a commit that may yet fail. */
     private void follow(Flight ahead) {
         long failuresBefore = failures;
         node.await(ahead.left());
         packs.awaitLastCall();
-        if (failures != failuresBefore || !isEditNext()) {
+        if (failures != failuresBefore || !mayNextFollow()) {
             return;
         }
         List<Waiting> open = takeNext();
@@ -436,6 +447,7 @@ final class TableWriter {
                 pack.swapWhenSaved(placed.swap(), /* isOfEdits= */ mayBeFollowed),
                 new CompletableFuture<>());
         merges.startDue(placed.table(), flight.generation());
+        newest = flight;
         last = mayBeFollowed && !merges.areBehind(placed.table().snapshot()) ? flight : null;
         carryOn();
         return flight;
@@ -456,6 +468,7 @@ final class TableWriter {
             return result;
         } finally {
             failures += generation == 0 ? 1 : 0;
+            newest = flight.equals(newest) ? null : newest;
             last = generation == 0 || flight.equals(last) ? null : last;
             flight.generation().complete(generation);
         }

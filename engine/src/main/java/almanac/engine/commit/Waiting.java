@@ -52,6 +52,11 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         return (isEdit() && other.isEdit()) || (isSettlement() && other.isSettlement());
     }
 
+    /** Whether it may follow a commit in flight, and be followed. A table at its peak has a dozen merges a second. */
+    boolean mayFollow() {
+        return isEdit() || write.operation() instanceof Operation.Compact;
+    }
+
     boolean isSettlement() {
         return write.operation() instanceof Operation.Settle;
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The least recently used reads, finished or not, up to a number of bytes. Most files are soon replaced and never read
@@ -59,6 +60,16 @@ final class ByteCache {
             remove(reads.firstEntry().getKey());
         }
         return loading;
+    }
+
+    /** Null unless it has been read. */
+    byte @Nullable [] atHand(Object key) {
+        Read read = reads.get(key);
+        if (read == null || read.bytes.state() != Future.State.SUCCESS) {
+            return null;
+        }
+        read.usedAtMillis = clockMillis.getAsLong();
+        return read.bytes.resultNow();
     }
 
     void remove(Object key) {

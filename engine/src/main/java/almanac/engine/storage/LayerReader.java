@@ -76,6 +76,26 @@ public final class LayerReader {
         return found;
     }
 
+    /** Whether it takes no read to tell that none of these layers holds the key. They must have filters. */
+    public boolean areKnownToLack(List<Layer> layers, Key key) {
+        for (Layer layer : layers) {
+            FileRef file = layer.files().fileFor(key.hash());
+            if (!files.isKnownToLack(file, layer.layoutOf(file), key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Reads all the filters of such layers, so that the keys to come need not wait for them. */
+    public void cacheFilters(List<Layer> layers, Lane lane) {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (Layer layer : layers) {
+            layer.files().files().forEach(file -> reads.add(files.cacheFilter(file, layer.layoutOf(file), lane)));
+        }
+        reads.forEach(scheduler::await);
+    }
+
     /** A cursor over a slice that lies within one file of each layer: see {@link Slice#bitsFor}. */
     public MergeCursor open(List<Layer> layers, KeyHash hash, Slice slice, Lane lane) {
         List<CompletableFuture<Fragment>> reads = new ArrayList<>();

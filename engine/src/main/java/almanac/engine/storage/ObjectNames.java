@@ -20,6 +20,11 @@ public final class ObjectNames {
     /** Set in the sequence of a difference's file. No writer counts so far. */
     public static final long DIFFERENCE_BIT = 1L << 31;
 
+    /** The digit of a name whose top bit that is, counted from the end. */
+    private static final int DIFFERENCE_DIGIT = 8;
+
+    private static final String RUNS = prefix(Address.Kind.RUN);
+
     private ObjectNames() {}
 
     /** Whether a name has the form that the engine gives. A bucket may hold others' objects too. */
@@ -93,7 +98,10 @@ public final class ObjectNames {
 
     /** Whether it is a run's file with a table's rows. Such a file goes to every copy, and is seldom read in pieces. */
     public static boolean isDifference(String name) {
-        return name.startsWith(prefix(Address.Kind.RUN))
+        // Every get asks this, and nearly all can be told by the digit that has the bit.
+        return name.startsWith(RUNS)
+                && name.length() > DIFFERENCE_DIGIT
+                && name.charAt(name.length() - DIFFERENCE_DIGIT) >= '8'
                 && isOurs(name)
                 && sequence(name) >= 0
                 && (sequence(name) & DIFFERENCE_BIT) != 0;

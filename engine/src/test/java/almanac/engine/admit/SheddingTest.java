@@ -29,6 +29,14 @@ class SheddingTest {
     }
 
     @Test
+    void manyInHandAreAStrainOnlyOnceOneIsGivenUp() {
+        assertThat(taken("acme", 1000)).isEqualTo(1000);
+        assertThat(shedding.isStrained()).isFalse();
+        pass(true);
+        assertThat(shedding.isStrained()).isTrue();
+    }
+
+    @Test
     void answersWidenItAgain() {
         for (int edit = 0; edit < 21_000; edit++) {
             pass(edit < 1000);
