@@ -6,6 +6,7 @@ import almanac.engine.cluster.Members;
 import almanac.engine.core.TableName;
 import almanac.format.rows.StripeSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -67,8 +68,15 @@ public final class Holders {
 
     /** The tables that a node follows. The stream is lazy. */
     public Stream<TableName> tablesOf(String node) {
-        return catalog.stream(Placement.FAMILY, "", "")
-                .filter(placed -> placed.get().holders().contains(node))
+        return tablesOf(node, _ -> true);
+    }
+
+    /** The same among those whose names pass a test. */
+    public Stream<TableName> tablesOf(String node, Predicate<String> among) {
+        return catalog.tableNames(among)
+                .map(name -> catalog.read(Placement.FAMILY, name))
+                .filter(placed ->
+                        placed.value() != null && placed.get().holders().contains(node))
                 .map(placed -> TableName.parse(placed.name()));
     }
 

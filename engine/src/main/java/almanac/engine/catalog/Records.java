@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,13 +123,15 @@ final class Records {
         String before = start + after;
         Stream<String> above = tableNames != null
                 ? tableNames.tailSet(before, false).stream()
-                : tables.keySet().stream()
-                        .filter(name -> name.compareTo(before) > 0)
-                        .sorted()
-                        // An iterator would otherwise take all names through the caller's steps at once.
-                        .toList()
-                        .stream();
+                : tableNames(name -> name.compareTo(before) > 0 && name.startsWith(start));
         return above.takeWhile(name -> name.startsWith(start));
+    }
+
+    Stream<String> tableNames(Predicate<String> among) {
+        return tableNames != null
+                ? tableNames.stream().filter(among)
+                // Without the list, an iterator would take all names through the caller's steps at once.
+                : tables.keySet().stream().filter(among).sorted().toList().stream();
     }
 
     Stream<String> keys() {

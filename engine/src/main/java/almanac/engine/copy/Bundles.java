@@ -87,17 +87,22 @@ record Bundles(CopyFiles from) {
                 + loaded.base().storedBytes();
     }
 
-    /** Null unless the bundle is of its table's present pointer. */
+    /** Null unless the bundle, of which its head will do, is of its table's present pointer. */
     static @Nullable Current ifCurrent(byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
         Decoder in = new Decoder(bundle);
-        if (in.number() != FORMAT_VERSION) {
+        try {
+            if (in.number() != FORMAT_VERSION) {
+                return null;
+            }
+            Label label = Label.decode(in);
+            Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
+            return pointer != null && label.equals(Label.of(pointer))
+                    ? new Current(pointer, in.number(), in.number(), in.flag())
+                    : null;
+        } catch (RuntimeException _) {
+            // A label with its snapshot inside may be longer than the head.
             return null;
         }
-        Label label = Label.decode(in);
-        Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
-        return pointer != null && label.equals(Label.of(pointer))
-                ? new Current(pointer, in.number(), in.number(), in.flag())
-                : null;
     }
 
     /** Those that can't be bundled leave the list. A lookup will find their damage. */

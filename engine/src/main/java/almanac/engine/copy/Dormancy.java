@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,24 +104,27 @@ final class Dormancy {
     List<TableName> start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
         List<TableName> restless = new ArrayList<>();
         Tasks.attempt("read the idle copies", () -> {
-            while (inherit(name -> copies.get(name) == null && !has(name) ? wanted.apply(name) : null, restless)) {}
+            for (List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit()); !some.isEmpty(); ) {
+                CompletableFuture<List<Shelf.Kept>> next = disk.shelf().inherit();
+                inherit(some, name -> copies.get(name) == null ? wanted.apply(name) : null, restless);
+                some = scheduler.await(next);
+            }
         });
         keepPuttingAway();
 
         return restless;
     }
 
-    private boolean inherit(Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> restless) {
-        List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit());
+    private void inherit(
+            List<Shelf.Kept> some, Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> restless) {
         for (Shelf.Kept kept : some) {
             Bundles.Current current = Bundles.ifCurrent(kept.thing(), wanted);
-            if (current == null) {
+            if (current == null || has(current.pointer().name())) {
                 disk.shelf().erase(kept.slot());
             } else {
                 inherit(current, kept.slot(), restless);
             }
         }
-        return !some.isEmpty();
     }
 
     private void inherit(Bundles.Current current, long slot, List<TableName> restless) {
@@ -151,6 +155,10 @@ final class Dormancy {
 
     boolean has(TableName name) {
         return !sleepers.isEmpty() && sleepers.containsKey(name.toString());
+    }
+
+    boolean has(String name) {
+        return sleepers.containsKey(name);
     }
 
     /** The tables that fell asleep before {@link Traffic} could tell of their lookups. Each is given once. */

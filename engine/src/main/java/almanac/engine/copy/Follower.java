@@ -126,7 +126,7 @@ final class Follower {
     private void loadAll() {
         dormancy.start(name -> holders.all(name).contains(self) ? existing(name) : null)
                 .forEach(this::wake);
-        Iterator<Copy> all = holders.tablesOf(self)
+        Iterator<Copy> all = holders.tablesOf(self, name -> !dormancy.has(name))
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))
                 .filter(Objects::nonNull)

@@ -9,9 +9,12 @@ public interface Shelf {
     /** The most that one thing may have. */
     int MAX_BYTES = 2 << 20;
 
+    int HEAD_BYTES = 400;
+
+    /** Of a large thing it may have only the first {@link #HEAD_BYTES}, and the rest may turn out to be lost. */
     record Kept(long slot, byte[] thing) {}
 
-    /** The next few of the sound things that an earlier process left, and none once all are given. The first put gives up the rest. */
+    /** The next few of the things that an earlier process left, and none once all are given. All must be asked for before the first put. */
     CompletableFuture<List<Kept>> inherit();
 
     /** Gives the slots, in order. If it fails, nothing is kept. */

@@ -199,7 +199,8 @@ final class FakeDisk implements MappedFiles {
                 return life.compute(() -> {
                     List<Kept> kept = new ArrayList<>();
                     if (!hasInherited) {
-                        shelved.forEach((slot, thing) -> kept.add(new Kept(slot, thing)));
+                        shelved.forEach((slot, thing) ->
+                                kept.add(new Kept(slot, Arrays.copyOf(thing, Math.min(thing.length, HEAD_BYTES)))));
                         lastSlot = shelved.isEmpty() ? 0 : shelved.lastKey();
                     }
                     hasInherited = true;

@@ -82,7 +82,7 @@ public final class CopyFolder implements MappedFiles {
     private final CopyDisk disk;
     private final PackedFiles packed;
     private final SpillFile spillFile;
-    private final ShelfFile shelf;
+    private final SplitShelf shelf;
 
     private final CompressingStore store;
     private final Neighbours neighbours;
@@ -139,7 +139,7 @@ public final class CopyFolder implements MappedFiles {
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
-        this.shelf = new ShelfFile(folder, disk);
+        this.shelf = new SplitShelf(folder, disk);
         this.spillFile = new SpillFile(folder, disk, Duration.ofMinutes(5));
 
         this.mappings = new Mappings(disk, memory, upkeep, mostMappings);

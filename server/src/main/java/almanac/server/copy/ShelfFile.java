@@ -18,11 +18,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,18 +54,27 @@ final class ShelfFile implements Shelf {
 
     private final NavigableSet<Gap> gaps =
             new TreeSet<>(Comparator.comparingLong(Gap::bytes).thenComparingLong(Gap::position));
+    private final NavigableMap<Long, Gap> gapsByPosition = new TreeMap<>();
     private @Nullable FileChannel file;
 
-    /** Of the slots and gaps. So many bytes of an earlier process's lie beyond it. */
+    /** Where a slot goes that fits no gap. */
     private long end;
+
+    /** What an earlier process left has been read up to here, and has so many bytes more. */
+    private long readEnd;
 
     private long unreadBytes;
     private volatile boolean isUsed;
 
-    ShelfFile(Path folder, CopyDisk disk) {
-        this.path = folder.resolve("shelf");
+    ShelfFile(Path path, CopyDisk disk) {
+        this.path = path;
         this.disk = disk;
         this.unreadBytes = path.toFile().length();
+        this.end = Math.ceilDiv(unreadBytes, ShelfSlot.UNIT_BYTES) * ShelfSlot.UNIT_BYTES;
+    }
+
+    void use() {
+        isUsed = true;
     }
 
     /** Never on a node that has no use for a shelf, where the file is a leftover. */
@@ -71,17 +84,16 @@ final class ShelfFile implements Shelf {
 
     @Override
     public CompletableFuture<List<Kept>> inherit() {
-        isUsed = true;
+        use();
         return Threads.submit(threads, this::readOn);
     }
 
     @Override
     public CompletableFuture<long[]> put(List<byte[]> things) {
-        isUsed = true;
+        use();
         return Threads.submit(threads, () -> {
             List<ShelfSlot> slots = new ArrayList<>();
             try {
-                giveUpUnread();
                 long bytes = things.stream()
                         .mapToLong(thing -> ShelfSlot.bytesFor(thing.length))
                         .sum();
@@ -103,7 +115,23 @@ final class ShelfFile implements Shelf {
 
     @Override
     public CompletableFuture<byte[]> take(long slot) {
-        return Threads.submit(threads, () -> read(ShelfSlot.of(slot))).whenComplete((_, _) -> erase(slot));
+        return peek(slot).whenComplete((_, _) -> erase(slot));
+    }
+
+    CompletableFuture<byte[]> peek(long slot) {
+        return Threads.submit(threads, () -> read(ShelfSlot.of(slot)));
+    }
+
+    /** As {@link #erase}, once the thing has been shown to a reader, which must not wait. */
+    void eraseAfter(long slot, Consumer<byte[]> reader) {
+        eraser.execute(() -> {
+            try {
+                reader.accept(read(ShelfSlot.of(slot)));
+            } catch (CorruptFileException e) {
+                LOG.warn("A small table beside {} can't be erased until the next start: {}", path, e.getMessage());
+            }
+            wipe(ShelfSlot.of(slot));
+        });
     }
 
     @Override
@@ -128,7 +156,8 @@ final class ShelfFile implements Shelf {
         return thing;
     }
 
-    private synchronized List<Kept> readOn() {
+    /** One thread at a time. */
+    private List<Kept> readOn() {
         List<Kept> kept = new ArrayList<>();
         try {
             while (kept.isEmpty() && unreadBytes >= ShelfSlot.UNIT_BYTES) {
@@ -149,24 +178,24 @@ final class ShelfFile implements Shelf {
 
     /** What is no sound slot is zeroed, since it may hold rows that have been purged. */
     private void readStep(List<Kept> kept) throws IOException {
-        long start = end;
+        long start = readEnd;
         ByteBuffer step = Disk.read(file(), start, (int) Math.min(STEP_BYTES, unreadBytes & -ShelfSlot.UNIT_BYTES));
         int at = 0;
         while (at < step.limit()) {
             ShelfSlot slot = ShelfSlot.at(start + at, step.getLong(at));
-            byte[] thing = slot == null
+            byte[] thing = slot == null || slot.position() + slot.bytes() > readEnd + unreadBytes
                     ? null
                     : at + slot.bytes() <= step.limit() ? slot.thingIn(step, at) : readIfSound(slot);
             if (slot == null || thing == null) {
                 at += ShelfSlot.UNIT_BYTES;
             } else {
-                passGap(step, (int) (end - start), at);
+                passGap(step, (int) (readEnd - start), at);
                 kept.add(new Kept(slot.number(), thing));
                 pass(slot.bytes());
                 at += slot.bytes();
             }
         }
-        passGap(step, (int) (end - start), at);
+        passGap(step, (int) (readEnd - start), at);
     }
 
     private byte @Nullable [] readIfSound(ShelfSlot slot) {
@@ -180,22 +209,29 @@ final class ShelfFile implements Shelf {
     private void passGap(ByteBuffer step, int from, int to) throws IOException {
         if (from < to) {
             if (!step.slice(from, to - from).equals(ByteBuffer.wrap(ZEROS, 0, to - from))) {
-                write(end, ZEROS, to - from);
+                write(readEnd, ZEROS, to - from);
             }
-            gaps.add(new Gap(to - from, end));
+            free(readEnd, to - from);
             pass(to - from);
         }
     }
 
     private void pass(int bytes) {
-        end += bytes;
+        readEnd += bytes;
         unreadBytes -= bytes;
     }
 
     private synchronized void giveUpUnread() throws IOException {
-        if (unreadBytes > 0) {
-            file().truncate(end);
+        if (unreadBytes > 0 && end < readEnd + unreadBytes + ShelfSlot.UNIT_BYTES) {
+            file().truncate(readEnd);
+            end = readEnd;
             unreadBytes = 0;
+        }
+        // New slots lie behind them.
+        while (unreadBytes > 0) {
+            int bytes = (int) Math.min(STEP_BYTES, unreadBytes);
+            write(readEnd, ZEROS, bytes);
+            pass(bytes);
         }
     }
 
@@ -206,9 +242,25 @@ final class ShelfFile implements Shelf {
         } catch (IOException e) {
             LOG.warn("A small table in {} can't be erased until its room is used again: {}", path, e.toString());
         }
-        synchronized (this) {
-            gaps.add(new Gap(slot.bytes(), slot.position()));
-        }
+        free(slot.position(), slot.bytes());
+    }
+
+    /** Gaps that touch become one. */
+    private synchronized void free(long position, long bytes) {
+        Map.Entry<Long, Gap> before = gapsByPosition.lowerEntry(position);
+        long earlierBytes =
+                before != null && before.getKey() + before.getValue().bytes() == position
+                        ? removeGap(before.getKey())
+                        : 0;
+        Gap gap = new Gap(earlierBytes + bytes + removeGap(position + bytes), position - earlierBytes);
+        gaps.add(gap);
+        gapsByPosition.put(gap.position(), gap);
+    }
+
+    /** Returns its bytes, or 0 if none starts there. */
+    private long removeGap(long position) {
+        Gap gap = gapsByPosition.remove(position);
+        return gap != null && gaps.remove(gap) ? gap.bytes() : 0;
     }
 
     private void write(long position, byte[] bytes, int length) throws IOException {
@@ -225,9 +277,9 @@ final class ShelfFile implements Shelf {
             end += bytes;
             return new ShelfSlot(end - bytes, length);
         }
-        gaps.remove(gap);
+        removeGap(gap.position());
         if (gap.bytes() > bytes) {
-            gaps.add(new Gap(gap.bytes() - bytes, gap.position() + bytes));
+            free(gap.position() + bytes, gap.bytes() - bytes);
         }
         return new ShelfSlot(gap.position(), length);
     }

@@ -97,13 +97,22 @@ class ShelfFileTest {
     }
 
     @Test
+    void largeThingFitsTheRoomThatAnEarlierProcessLeft() throws IOException {
+        Files.write(file(), new byte[1 << 20]);
+        Shelf shelf = shelf(0);
+        assertThat(inheritAll(shelf)).isEmpty();
+        shelf.put(List.of(new byte[900_000])).join();
+        assertThat(Files.size(file())).isEqualTo(1 << 20);
+    }
+
+    @Test
     void fullDiskTakesNothing() throws IOException {
         assertThatThrownBy(shelf(Long.MAX_VALUE / 2).put(List.of(new byte[1]))::join)
                 .matches(MappedFiles::isFull);
     }
 
     private Shelf shelf(long reserveBytes) throws IOException {
-        return new ShelfFile(folder, new CopyDisk(folder, reserveBytes, new Trash(folder, 0, new Troubles(() -> 0))));
+        return new ShelfFile(file(), new CopyDisk(folder, reserveBytes, new Trash(folder, 0, new Troubles(() -> 0))));
     }
 
     private byte[] content() {
