@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 class CrewTest {
     private static final Answer SAVED = Answer.ok("{'part': 1}");
     private static final Csv PART = Csv.of("k\na\n");
+    private static final Duration PATIENCE = Duration.ofMillis(300);
 
     private final AtomicReference<Answer> firstAnswers = new AtomicReference<>(SAVED);
     private final AtomicReference<Answer> opening = new AtomicReference<>(SAVED);
@@ -76,6 +80,26 @@ class CrewTest {
     @Test
     void builderThatAnswersProbesButIsFarBehindLosesItsPart() {
         costsOnePart(Answer.STALL);
+    }
+
+    @Test
+    void partMovesOnlyOnceWhenEveryBuilderHasTurnedSlow() {
+        AtomicBoolean areSlow = new AtomicBoolean();
+        List<FakeHttpNode> builders = Stream.generate(() -> new FakeHttpNode(request -> new CompletableFuture<Answer>()
+                        .completeOnTimeout(SAVED, areSlow.get() ? 4 : 0, TimeUnit.SECONDS)
+                        .join()))
+                .limit(4)
+                .toList();
+        try {
+            Upload upload = reaching(builders, Duration.ofSeconds(1));
+            areSlow.set(true);
+
+            upload.putPart(1, PART);
+
+            assertThat(builders).flatMap(builder -> builder.requests).hasSizeLessThanOrEqualTo(2);
+        } finally {
+            builders.forEach(FakeHttpNode::close);
+        }
     }
 
     @Test
@@ -137,22 +161,32 @@ class CrewTest {
                 .contains(first.requests.get(0).key());
     }
 
-    /** Returns once both builders have taken a part, since a probe may be late. */
     private Upload reachingBoth() {
-        Upload upload = open(UnaryOperator.identity());
-        while (first.requests.isEmpty() || second.requests.isEmpty()) {
+        return reaching(List.of(first, second), PATIENCE);
+    }
+
+    /** Returns once every builder has taken a part, since a probe may be late. */
+    private Upload reaching(List<FakeHttpNode> builders, Duration patience) {
+        Upload upload = open(builders, UnaryOperator.identity(), patience);
+        while (builders.stream().anyMatch(builder -> builder.requests.isEmpty())) {
             upload.putPart(1, PART);
         }
-        Stream.of(entry, first, second).forEach(node -> node.requests.clear());
+        entry.requests.clear();
+        builders.forEach(builder -> builder.requests.clear());
         return upload;
     }
 
     private Upload open(UnaryOperator<String> entrysOwnUrl) {
+        return open(List.of(first, second), entrysOwnUrl, PATIENCE);
+    }
+
+    private Upload open(List<FakeHttpNode> builders, UnaryOperator<String> entrysOwnUrl, Duration patience) {
+        List<String> urls =
+                builders.stream().map(builder -> builder.url().toString()).toList();
         opening.set(Answer.ok("{'upload': 'u'}")
-                .with("Almanac-Builders", first.url() + "," + second.url())
+                .with("Almanac-Builders", String.join(",", urls))
                 .with("Almanac-Node", entrysOwnUrl.apply(entry.url().toString())));
-        return Almanac.connect(
-                        List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(Duration.ofMillis(300)))
+        return Almanac.connect(List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(patience))
                 .table("acme/prices")
                 .openUpload(UploadOptions.DEFAULT);
     }
