@@ -31,6 +31,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Copies that answer from packed blocks](blocks.md)
 - [Tracing the main job](main-job.md)
 - [The main job: fewer hand-offs, and a cheaper index](main-job-cpu.md)
+- [The main job in turn with 0.2.0](main-job-runs.md)
 - [Shards: the file's side](shards.md)
 - [Shards: lookups, and the rule of `auto`](shard-lookups.md)
 - [Making a table's past cheap](aged-tables.md)

@@ -1,0 +1,22 @@
+# The main job in turn with 0.2.0
+
+A model ran these: `bin/almanac bench replace --copies-dir /dev/shm --sample 20k`, on a fresh virtual machine with 32 cores of an EPYC, alternating with b63df09d.
+No run was left out, and no answer was wrong or lost. A p99 is that of the worst 10 s, on the replaced table or the others. The host's share is over the whole run of two to four minutes, loading included.
+[Earlier runs](main-job.md) took 8.5 s.
+
+## d394cd59
+
+| Run | Live, s | After the last byte, s | Lookup p99, ms | Edit visible p99, ms | The generator's lateness, p99, ms | Taken by the host, CPU s |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 23.87 | 11.18 | 31.9 | 342 | 5.8 | 960 |
+| New | 7.87 | 1.75 | 7.1 | 190 | 2.5 | 42 |
+| 0.2.0 | 16.84 | 3.12 | 14.5 | 102 | 6.8 | 380 |
+| New | 7.48 | 1.57 | 7.3 | 75 | 3.2 | 140 |
+| 0.2.0 | 14.00 | 2.25 | 3.9 | 59 | 1.7 | 165 |
+| New | 7.83 | 2.21 | 11.1 | 107 | 4.9 | 404 |
+| 0.2.0 | 17.54 | 3.30 | 18.7 | 142 | 6.8 | 305 |
+| New | 7.42 | 1.64 | 5.6 | 79 | 2.7 | 128 |
+| 0.2.0 | 14.12 | 2.35 | 3.2 | 63 | 1.5 | 11 |
+| New | 6.42 | 1.45 | 4.7 | 86 | 1.9 | 1 |
+
+In all ten, the lookups' p99 is two to five times the generator's own lateness. So both mostly measure how long a thread that wakes waits for a core.
