@@ -40,7 +40,7 @@ for line in bench.stdout:
     if " hot p50 " in line:
         ends.append(time.monotonic())
         names.append(line.split()[0])
-    if line.startswith("warm_up"):
+    if line.startswith("warm_up "):
         node = pathlib.Path(f"/sys/fs/cgroup/blkio/almanac-bench-{bench.pid}/cgroup.procs").read_text().split()[0]
         served, sending = threads(node, "vert.x-eventloo"), threads(bench.pid, "bench-lookups")[:1]
         of = lambda *fields: " || ".join(f"{field} == {tid}" for field in fields for tid in served + sending)
@@ -54,7 +54,7 @@ for line in bench.stdout:
         subprocess.run(["jcmd", node, "Compiler.perfmap"], capture_output=True)
         for recorder in recorders:
             recorder.send_signal(signal.SIGINT)
-    elif line.startswith("filling"):
+    elif line.startswith("filling "):
         # In case the node is gone before it is asked at the end.
         subprocess.run(["jcmd", node, "Compiler.perfmap"], capture_output=True)
 for recorder in recorders:
