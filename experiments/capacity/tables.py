@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Gives a local cluster many tables of one row, ten to a tenant.
+"""Gives a local cluster many tables, ten to a tenant. Each has one row, unless counts are given for a tenant's first tables.
 
-usage: tables.py CLUSTER_FOLDER TABLES
+usage: tables.py CLUSTER_FOLDER TABLES [ROWS…]
 """
 import asyncio
 import json
@@ -9,12 +9,13 @@ import pathlib
 import sys
 import time
 
-CONNECTIONS = 400
+CONNECTIONS = 100
 
 folder, tables = pathlib.Path(sys.argv[1]), int(sys.argv[2])
 node = next(node for node in json.loads((folder / "cluster.json").read_text())["nodes"] if "build" in node["roles"])
 host, port = node["url"].removeprefix("http://").split(":")
 token = (folder / "admin.token").read_text().strip()
+more_rows = ["".join(f"{row * 7654321 % 10**12:012},value of {row}\n" for row in range(int(rows))) for rows in sys.argv[3:]] + [""] * 10
 start = time.time()
 
 
@@ -39,7 +40,7 @@ async def make(tenants):
     for tenant in tenants:
         await call("PUT", f"/v1/tenants/t{tenant:05}", "")
         for table in range(10):
-            await call("POST", f"/v1/tenants/t{tenant:05}/tables/x{table}/replace", f"k,v\na,{tenant}-{table}\n")
+            await call("POST", f"/v1/tenants/t{tenant:05}/tables/x{table}/replace", f"k,v\na,{tenant}-{table}\n" + more_rows[table])
         if tenant % 1000 == 0:
             print(10 * tenant, "tables in", round(time.time() - start), "s", flush=True)
 

@@ -73,7 +73,7 @@ public final class KnownSettings {
                     "archive_classes_seconds",
                     number(0, 86_400),
                     "600",
-                    "After this long, or up to twice as long, a node archives its classes so that it starts sooner. 0 is never."),
+                    "After this long, or up to twice as long, a node archives its classes so that it starts sooner, if 1 GB of memory is free. 0 is never."),
             new Setting(
                     "stop_notice_seconds",
                     number(0, 3600),

@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What this process could have for files: memory that is free or only caches some, within the limit of each of its cgroups. */
-final class FreeMemory {
+public final class FreeMemory {
     /** @param unwrittenBytes of those, what a limited group has yet to write to a disk */
-    record Figures(long bytes, long unwrittenBytes) {}
+    public record Figures(long bytes, long unwrittenBytes) {}
 
     private record Names(String mount, String limit, String usage, String statPrefix, String dirty) {}
 
@@ -24,7 +24,7 @@ final class FreeMemory {
     private final List<Group> groups = new ArrayList<>();
 
     /** A container sees its own group at the mount, and may see none of the folders that its path names. */
-    FreeMemory(Path root) throws IOException {
+    public FreeMemory(Path root) throws IOException {
         this.root = root;
         Path own = root.resolve("proc/self/cgroup");
         for (String line : Files.exists(own) ? Files.readAllLines(own) : List.<String>of()) {
@@ -43,7 +43,7 @@ final class FreeMemory {
         }
     }
 
-    Figures read() throws IOException {
+    public Figures read() throws IOException {
         long unwritten = 0;
         List<String> host = Files.readAllLines(root.resolve("proc/meminfo"));
         long free = figure(host, "MemAvailable:") << 10;

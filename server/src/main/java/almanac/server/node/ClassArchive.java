@@ -1,6 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.core.Sha256;
+import almanac.server.copy.FreeMemory;
 import almanac.server.disk.Disk;
 import almanac.server.disk.Threads;
 import java.io.File;
@@ -34,6 +35,9 @@ public final class ClassArchive {
 
     /** An archive takes about 70 MB, which a disk that is nearly full needs for more. */
     private static final long LEAST_FREE_BYTES = 2L << 30;
+
+    /** Twice what the other JVM takes. It takes that at once, and in a full cgroup the kernel would kill the node for it. */
+    private static final long LEAST_FREE_MEMORY_BYTES = 1L << 30;
 
     private ClassArchive() {}
 
@@ -79,7 +83,7 @@ public final class ClassArchive {
                     try {
                         Thread.sleep(
                                 delay.plusMillis(ThreadLocalRandom.current().nextLong(delay.toMillis())));
-                        make(Path.of(destination));
+                        make(Path.of(destination), new FreeMemory(Path.of("/")));
                     } catch (IOException | InterruptedException e) {
                         log.info("This node's next start will have no archive of its classes: {}", e.toString());
                     }
@@ -87,11 +91,14 @@ public final class ClassArchive {
                 .start();
     }
 
-    private static void make(Path destination) throws IOException, InterruptedException {
+    static void make(Path destination, FreeMemory memory) throws IOException, InterruptedException {
         Path folder = Files.createDirectories(destination.resolveSibling(""));
         empty(folder);
         if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
             throw new IOException("the disk is nearly full");
+        }
+        if (memory.read().bytes() < LEAST_FREE_MEMORY_BYTES) {
+            throw new IOException("too little memory is free");
         }
         // The JVM may be in the middle of a line.
         String listed = Files.readString(listBeside(folder));

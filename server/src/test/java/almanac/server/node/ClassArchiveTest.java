@@ -1,7 +1,9 @@
 package almanac.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.server.copy.FreeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,18 @@ class ClassArchiveTest {
         Files.writeString(archive, "classes");
         Files.writeString(jar, "another");
         assertThat(options("-XX:+UseZGC")).isNotEmpty().doesNotContain(uses);
+    }
+
+    @Test
+    void nodeThatIsShortOfMemoryStartsNoSecondJvm() throws IOException {
+        Files.writeString(
+                Files.createDirectory(folder.resolve("proc")).resolve("meminfo"),
+                "MemTotal: 850000 kB\nMemAvailable: 130000 kB\n");
+        Files.writeString(folder.resolve("classes.list"), "java/lang/Object\n");
+
+        assertThatThrownBy(() -> ClassArchive.make(folder.resolve("classes/a"), new FreeMemory(folder)))
+                .hasMessageContaining("too little memory");
+        assertThat(folder.resolve("classes")).isEmptyDirectory();
     }
 
     private List<String> options(String collector) {
