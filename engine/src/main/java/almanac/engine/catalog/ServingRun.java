@@ -1,8 +1,8 @@
 package almanac.engine.catalog;
 
 /**
- * Names the last process of a serving node that has loaded copies after a barrier. It voids the proofs that earlier ones have
- * left, perhaps on other machines.
+ * Names the processes of a serving node that have handed one proof on. A process without that proof begins a new run before
+ * it loads a copy, which voids those that others have left, perhaps on other machines.
  */
 public record ServingRun(long id) {
     /** By node. */

@@ -4,7 +4,6 @@ import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Identity;
-import almanac.engine.catalog.ServingRun;
 import almanac.engine.cluster.Call;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -34,19 +33,16 @@ final class MapLoans {
     private static final int RECORD_BYTES = 128;
 
     @JsonTypeName("offer-map")
-    record AskOffer(String borrower) implements Call<Offer> {
+    record AskOffer() implements Call<Offer> {
         @Override
         public Class<Offer> replyType() {
             return Offer.class;
         }
     }
 
-    /**
-     * @param run the borrower's, as this mirror has it
-     * @param seesOutage whether that node lacks the pointer service or the store too
-     */
+    /** @param seesOutage whether that node lacks the pointer service or the store too */
     record Offer(
-            String node, long era, long revision, @Nullable ServingRun run, boolean whole, boolean seesOutage) {}
+            String node, long era, long revision, boolean whole, boolean seesOutage) {}
 
     /** The first page fixes the map that all of a loan's pages are of. */
     @JsonTypeName("lend-map")
@@ -73,7 +69,7 @@ final class MapLoans {
     }
 
     void start() {
-        node.calls().answer(AskOffer.class, this::offer);
+        node.calls().answer(AskOffer.class, _ -> offer());
         node.calls().answer(AskPage.class, this::lend);
     }
 
@@ -83,7 +79,7 @@ final class MapLoans {
                 .flatMap(role -> node.members().with(role).stream())
                 .distinct()
                 .map(other -> node.calls()
-                        .send(other, new AskOffer(node.id()), OFFER_MILLIS)
+                        .send(other, new AskOffer(), OFFER_MILLIS)
                         .thenApply(Optional::of)
                         .exceptionally(_ -> Optional.empty()))
                 .toList();
@@ -107,13 +103,12 @@ final class MapLoans {
         }
     }
 
-    private Offer offer(AskOffer ask) {
+    private Offer offer() {
         requireSynced();
         return new Offer(
                 node.id(),
                 Identity.eraOf(catalog.get(Identity.FAMILY, "")),
                 catalog.revision(),
-                catalog.get(ServingRun.FAMILY, ask.borrower()),
                 catalog.isWhole(),
                 !catalog.isFollowing() || !node.store().seemsWritable());
     }

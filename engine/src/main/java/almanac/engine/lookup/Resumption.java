@@ -41,6 +41,7 @@ public final class Resumption implements Standstills {
     private final Revocations revocations;
     private final Proof proof;
     private final MapLoans loans;
+    private final ServingRuns runs;
 
     private @Nullable Watermark watermark;
     private Set<Long> inherited = Set.of();
@@ -51,11 +52,13 @@ public final class Resumption implements Standstills {
         this.revocations = revocations;
         this.proof = proof;
         this.loans = new MapLoans(node, budget);
+        this.runs = new ServingRuns(node);
     }
 
     /** A node without copies only lends its map. */
     public void start(@Nullable Copies copies) {
         loans.start();
+        runs.start();
         if (copies == null) {
             return;
         }
@@ -74,12 +77,10 @@ public final class Resumption implements Standstills {
 
     /** After the first barrier, and before any copy is loaded by it. */
     public void beginRun() {
-        ServingRun run = new ServingRun(node.scheduler().random());
-        catalog.update(transaction -> {
-            if (!run.equals(catalog.get(ServingRun.FAMILY, node.id()))) {
-                transaction.replace(catalog.read(ServingRun.FAMILY, node.id()), run);
-            }
-        });
+        ServingRun run = Watermark.leftIn(proof)
+                .map(left -> new ServingRun(left.run()))
+                .filter(left -> left.equals(catalog.get(ServingRun.FAMILY, node.id())))
+                .orElseGet(runs::begin);
         watermark = Watermark.begin(proof, run.id(), era(), catalog.revision());
     }
 
@@ -119,9 +120,9 @@ public final class Resumption implements Standstills {
                 offers.stream().filter(MapLoans.Offer::whole).findFirst().orElse(null);
         if (lender == null
                 || !(evenAlone || lender.seesOutage())
-                || !isOfWatermark(
-                        left, offers.getFirst().era(), offers.getFirst().run())
-                || stepsAfter(left, lender.revision()).isEmpty()) {
+                || offers.getFirst().era() != left.era()
+                || stepsAfter(left, lender.revision()).isEmpty()
+                || !runs.isLast(new ServingRun(left.run()), lender.node())) {
             return false;
         }
         Changes map = loans.borrow(lender.node());

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 public final class ObjectNames {
     public static final String PACKS = "pack/";
     public static final String SEGMENTS = "segment/";
+    public static final String ENDS = "ended/";
 
     private static final Pattern OURS = Pattern.compile("[a-z]+/[0-9a-f]{16}([/x][0-9a-f]{16}|(x[0-9a-f]{16}){2})?");
 
@@ -30,6 +31,11 @@ public final class ObjectNames {
     /** Whether a name has the form that the engine gives. A bucket may hold others' objects too. */
     public static boolean isOurs(String name) {
         return OURS.matcher(name).matches();
+    }
+
+    /** Says that a serving node has begun another run after this one. It is never deleted. */
+    public static String endOfRun(long run) {
+        return ENDS + Ids.text(run);
     }
 
     public static String packsOf(long claim) {

@@ -11,11 +11,13 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,7 +101,8 @@ class StrandedNodesTest {
             scene.replace("", file(20, "1"));
             long version = scene.put("k0", "a=2");
             scene.outside.sleep(1000);
-            cutAllFromThePointers(scene);
+            // Without the store's mark, a real process that starts takes no map from the pointer service.
+            scene.cluster.with(Role.SERVE).forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
             scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
 
             for (int round = 0; round < 2; round++) {
@@ -207,6 +210,55 @@ class StrandedNodesTest {
             scene.outside.sleep(6000);
 
             assertThat(Scene.copy(holder, "k0")).isNull();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thatProofDoesNotCountBesideNodesThatMissedTheRun(boolean reachesStore) {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Machine holder = holder(scene);
+            scene.cluster.objects.outOfReachOf.add(holder.life);
+            scene.outside.sleep(5000);
+            var oldShelf = Map.copyOf(holder.disk.shelved);
+            Machine behind = scene.cluster.machine("build-2");
+            scene.isolate(behind);
+            FakeProof firstHost = holder.proof;
+            holder.proof = new FakeProof();
+            restart(holder);
+            scene.outside.sleep(2000);
+            scene.put("k0", "a=2");
+            scene.awaitCopy(holder);
+
+            leaveOnly(scene, behind);
+            if (!reachesStore) {
+                scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
+            }
+            holder.proof = firstHost;
+            holder.disk.shelved.putAll(oldShelf);
+            holder.start();
+            scene.outside.sleep(20_000);
+
+            assertThat(Scene.copy(holder, "k0")).isNull();
+        });
+    }
+
+    @Test
+    void onlyARebootLeavesAnObjectAndAFullStoreTakesIt() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Machine holder = holder(scene);
+            scene.cluster.objects.isFull = true;
+
+            restart(holder);
+            scene.awaitCopy(holder);
+            assertThat(scene.cluster.objects.names(ObjectNames.ENDS)).isEmpty();
+
+            holder.proof = new FakeProof();
+            restart(holder);
+            scene.awaitCopy(holder);
+            assertThat(scene.cluster.objects.names(ObjectNames.ENDS)).hasSize(1);
         });
     }
 
