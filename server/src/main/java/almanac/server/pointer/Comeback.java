@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param log the snapshot with the whole log applied
  */
 record Comeback(Pledge.Left pledge, Image log, Word word) {
-    /** Empty for a sole voter, whom nobody could confirm, and for a log that ends within a change of the voters. */
+    /** Empty where there may be a sole voter, whom nobody could confirm. */
     static Optional<Comeback> of(String self, ProofFolder proofs, MemberDisk disk, Contacts contacts)
             throws IOException {
         Pledge.Left pledge =
@@ -22,9 +22,8 @@ record Comeback(Pledge.Left pledge, Image log, Word word) {
         }
         Optional<Image> kept = disk.load()
                 .filter(log -> pledge.isKeptBy(log.position()))
-                .filter(log -> log.voters().before().isEmpty()
-                        && log.voters().now().size() > 1
-                        && log.voters().now().contains(self));
+                .filter(log -> log.voters().certain().size() > 1
+                        && log.voters().all().contains(self));
         kept.ifPresent(log -> lookUpVoters(log, contacts));
         return kept.map(log -> new Comeback(
                 pledge,

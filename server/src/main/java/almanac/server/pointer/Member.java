@@ -88,7 +88,7 @@ final class Member implements AutoCloseable {
     /** Those of the last run, until this member joins anew or says that it waits. */
     private @Nullable Promises promises;
 
-    /** Until this process has run Ratis, or has said that it waits. */
+    /** While the pledge is all that this process knows of its promises, and it hasn't said that it waits. */
     private boolean mayComeBack = true;
 
     private volatile @Nullable Comeback comeback;
@@ -592,6 +592,8 @@ final class Member implements AutoCloseable {
     private void stopToResume(RaftRun run) {
         stop();
         promises = run.promises().orElse(null);
+        // Ratis can't start from an image within a change of the voters, but it can from the snapshot before.
+        mayComeBack = promises == null;
     }
 
     private void stop() {

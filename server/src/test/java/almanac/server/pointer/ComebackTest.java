@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,39 @@ class ComebackTest {
             group.put("third", "kept");
 
             assertThat(group.read()).containsOnlyKeys("first", "second", "third");
+        }
+    }
+
+    @Test
+    void writesGoOnAfterRestartsInTheMiddleOfALostMembersRemoval() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            dropTwo(group);
+            group.crash(0, 1);
+            endWithinTheChange(group, 0);
+            endWithinTheChange(group, 1);
+
+            group.start(0, 1);
+            group.put("after", "kept");
+
+            awaitTwoVoters(group);
+            assertThat(group.read()).containsOnlyKeys("before", "after");
+        }
+    }
+
+    @Test
+    void oneOfTwoThatAreLeftMayRebootWithADiskFromBeforeTheLoss() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(1);
+            group.saveDisk(1);
+            group.startAll();
+            dropTwo(group);
+            group.stop(1);
+            group.rollBack(1);
+
+            group.start(1);
+            group.put("after", "kept");
+
+            assertThat(group.read()).containsOnlyKeys("before", "after");
         }
     }
 
@@ -131,6 +166,35 @@ class ComebackTest {
         Word later = new Word("b", 7, 0, new Voters(List.of("a", "b", "c", "d"), THREE.now()), Map.of());
 
         assertThat(self.isConfirmedBy(List.of(later))).isFalse();
+    }
+
+    private static void dropTwo(PointerGroup group) throws IOException {
+        group.stop(2);
+        group.put("before", "kept");
+        group.want(0, 1);
+        awaitTwoVoters(group);
+    }
+
+    private static void awaitTwoVoters(PointerGroup group) {
+        await(
+                "p2 has no vote",
+                () -> Stream.of(0, 1)
+                        .allMatch(member -> group.service(member).status().get("voters").equals(List.of("p0", "p1"))));
+    }
+
+    /** Leaves a stopped member's disk and pledge as a crash would, just after the entry that names both lists of voters. */
+    private static void endWithinTheChange(PointerGroup group, int member) throws IOException {
+        Path snapshot = group.files(member, "snapshot").getFirst();
+        MemberDisk disk = new MemberDisk(snapshot.getParent().getParent());
+        Image image = disk.snapshot().orElseThrow();
+        List<LogEntryProto> entries = disk.entriesAfter(new Promises(new Admission(List.of(), image), 0, 0));
+        while (entries.getLast().getConfigurationEntry().getOldPeersCount() == 0) {
+            entries.removeLast();
+        }
+        disk.install(image, entries);
+        Pledge.Left left = Pledge.leftIn(group.proofs(member)).orElseThrow();
+        var _ = new Pledge(
+                group.proofs(member), left.run(), left.term(), disk.load().orElseThrow().position(), List.of());
     }
 
     private static void leaveTheLastSwapOnlyOnOneAndTwo(PointerGroup group) {
