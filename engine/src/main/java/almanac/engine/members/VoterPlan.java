@@ -26,7 +26,7 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
         // A dead voter goes before its successor comes. Until it has gone, a cold start would wait for it.
         List<String> dead = those(id -> leaving.contains(id)
                 ? !survey.isUp(id)
-                : survey.isOverdue(id) && !spares.isEmpty() && !wantsMore(staying, target, spares));
+                : survey.isOverdue(id) && (spares.isEmpty() ? mayShrink() : !wantsMore(staying, target, spares)));
         if (!dead.isEmpty()) {
             return without(dead.getFirst());
         }
@@ -52,7 +52,8 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
             return List.of(
                     new Wait(Wait.VOTERS, "The voters are changing from " + voters + " to " + next + ".", false));
         }
-        return those(id -> !membership.isRemaining(id) || survey.isOverdue(id)).stream()
+        Stream<String> stuck = those(id -> !membership.isRemaining(id) || survey.isOverdue(id)).stream();
+        return Stream.concat(stuck, unreplaced())
                 .map(id -> membership.isRemaining(id)
                         ? new Wait(
                                 Wait.SPARES,
@@ -63,6 +64,21 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
                                 id + " keeps its vote, since too few other pointer nodes are running. Start them.",
                                 true))
                 .toList();
+    }
+
+    /**
+     * Whether a dead voter goes even with no successor. Of three, the other two must sync each swap anyway. Once they are all
+     * the voters, a reboot of either ends in a cold start of the two. Of five, fewer would hold each swap.
+     */
+    private boolean mayShrink() {
+        return voters.size() == 3;
+    }
+
+    /** Those that have gone so. */
+    private Stream<String> unreplaced() {
+        return membership.remaining(Role.POINTER).stream()
+                .map(Entry::id)
+                .filter(id -> voters.size() == 2 && target() > 2 && !voters.contains(id) && !survey.isUp(id));
     }
 
     private int target() {

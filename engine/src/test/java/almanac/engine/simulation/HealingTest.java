@@ -103,9 +103,24 @@ class HealingTest {
 
     @Test
     void nothingIsReplacedWithoutASpareOrRoom() {
-        assertNoStep(STANDARD, "pointer-1 pointer-2 pointer-3 store-1 store-2 store-3 store-4", fleet -> {
+        assertNoStep(STANDARD, FOUR_OF_EACH + " pointer-5", fleet -> {
             fleet.full.add("store-2");
             fleet.crash("pointer-3", "store-1");
+        });
+    }
+
+    @Test
+    void twoOfThreeVoteAloneUntilTheLostOneReturns() {
+        play(STANDARD, "pointer-1 pointer-2 pointer-3 store-1", (_, fleet) -> {
+            fleet.crash("pointer-3");
+            awaitVoters(fleet, 1, 2);
+            fleet.pass(LONG_MILLIS);
+            assertThat(fleet.voters).isEqualTo(pointers(1, 2));
+            assertThat(fleet.request(new Reconciler.AskOutlook()).waits())
+                    .anyMatch(wait -> wait.needsPerson() && wait.text().contains("can replace pointer-3"));
+
+            fleet.start("pointer-3");
+            awaitVoters(fleet, 1, 2, 3);
         });
     }
 
