@@ -102,7 +102,8 @@ public final class ClusterCommands {
                 output.remark("With fewer than 3 pointer or store nodes, the cluster won't survive the loss of one.");
             }
             if (config.with(Role.POINTER).size() < Policy.AMPLE_VOTERS) {
-                output.remark("With fewer than five pointer nodes, writes stop if one reboots soon after another is lost.");
+                output.remark(
+                        "With fewer than five pointer nodes, writes stop if one reboots soon after another is lost.");
             }
             return Exit.OK.code();
         }

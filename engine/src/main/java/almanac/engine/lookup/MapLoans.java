@@ -41,8 +41,7 @@ final class MapLoans {
     }
 
     /** @param seesOutage whether that node lacks the pointer service or the store too */
-    record Offer(
-            String node, long era, long revision, boolean whole, boolean seesOutage) {}
+    record Offer(String node, long era, long revision, boolean whole, boolean seesOutage) {}
 
     /** The first page fixes the map that all of a loan's pages are of. */
     @JsonTypeName("lend-map")

@@ -22,8 +22,8 @@ record Comeback(Pledge.Left pledge, Image log, Word word) {
         }
         Optional<Image> kept = disk.load()
                 .filter(log -> pledge.isKeptBy(log.position()))
-                .filter(log -> log.voters().certain().size() > 1
-                        && log.voters().all().contains(self));
+                .filter(log ->
+                        log.voters().certain().size() > 1 && log.voters().all().contains(self));
         kept.ifPresent(log -> lookUpVoters(log, contacts));
         return kept.map(log -> new Comeback(
                 pledge,

@@ -179,7 +179,8 @@ class ComebackTest {
         await(
                 "p2 has no vote",
                 () -> Stream.of(0, 1)
-                        .allMatch(member -> group.service(member).status().get("voters").equals(List.of("p0", "p1"))));
+                        .allMatch(member ->
+                                group.service(member).status().get("voters").equals(List.of("p0", "p1"))));
     }
 
     /** Leaves a stopped member's disk and pledge as a crash would, just after the entry that names both lists of voters. */
@@ -194,7 +195,11 @@ class ComebackTest {
         disk.install(image, entries);
         Pledge.Left left = Pledge.leftIn(group.proofs(member)).orElseThrow();
         var _ = new Pledge(
-                group.proofs(member), left.run(), left.term(), disk.load().orElseThrow().position(), List.of());
+                group.proofs(member),
+                left.run(),
+                left.term(),
+                disk.load().orElseThrow().position(),
+                List.of());
     }
 
     private static void leaveTheLastSwapOnlyOnOneAndTwo(PointerGroup group) {
