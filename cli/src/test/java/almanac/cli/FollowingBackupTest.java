@@ -12,6 +12,7 @@ import almanac.client.Csv;
 import almanac.client.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -113,6 +114,34 @@ class FollowingBackupTest {
             change();
 
             assertRecovers(s3.environment(), target, rows(admin));
+        }
+    }
+
+    @Test
+    void quietTableReturnsToTheBackupOnceItsLostFilesAreBack(@TempDir Path away) throws Exception {
+        admin.table("acme/later").replace(file(100_000, "lost"));
+        LocalCluster cluster = clusters.getFirst();
+        Path large = cluster.config().folderOf(cluster.config().node("node-1")).resolve("store/large");
+        cluster.down();
+        moveUploadedFiles(large, away);
+        cluster.up();
+        follow(Map.of(), "saved");
+        Path remarks = followers.getLast().err();
+        Installation.await("it names the table", () -> Files.readString(remarks).contains("acme/later"));
+
+        cluster.down();
+        moveUploadedFiles(away, large);
+        cluster.up();
+
+        awaitBackup();
+        assertRecovers(Map.of(), "saved", rows(admin));
+    }
+
+    private static void moveUploadedFiles(Path from, Path to) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(from, "base.*")) {
+            for (Path file : files) {
+                Files.move(file, to.resolve(file.getFileName()));
+            }
         }
     }
 

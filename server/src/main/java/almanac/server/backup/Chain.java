@@ -126,9 +126,17 @@ final class Chain {
         Difference records = Difference.between(lasting, now.lasting(lacked));
         // The horizon moves with the clock.
         records.changed().keySet().removeIf(key -> key.startsWith(Horizon.FAMILY.prefix()));
-        if (List.of(pointers, records).stream()
-                .allMatch(each -> each.changed().isEmpty() && each.removed().isEmpty())) {
+        boolean isSame = List.of(pointers, records).stream()
+                .allMatch(each -> each.changed().isEmpty() && each.removed().isEmpty());
+        if (isSame && lacked.isEmpty()) {
             return true;
+        }
+        // A disk that comes back mends a table without moving its pointer.
+        for (String table : lacked) {
+            byte[] pointer = pointersOf(now).get(Pointer.FAMILY.key(table));
+            if (pointer != null) {
+                pointers.changed().put(Pointer.FAMILY.key(table), pointer);
+            }
         }
         SortedMap<String, Pointer> tables = new OperatorMap.Records(0, pointers.changed()).of(Pointer.FAMILY);
         long wallMillis = System.currentTimeMillis();
@@ -137,6 +145,10 @@ final class Chain {
                 table -> smallFiles.getOrDefault(table, List.of()),
                 table -> lacked.contains(table) || isHeld.getAsBoolean(),
                 damaged -> stepTo(now, wallMillis, tables, pointers.removed(), damaged)));
+        if (isSame && copied.header().damaged().equals(header.damaged())) {
+            Files.delete(copied.draft());
+            return true;
+        }
         Link link = new Link(wallMillis, newest.chain(), newest.number() + 1, false);
         pending = new Pending(link, now, copied, Files.size(copied.draft()));
         publish(pending);
