@@ -29,7 +29,7 @@ If that file has left the history by then, the upload gets `version_expired`.
 ## Wrong guesses
 
 - That a rule need only follow the renames that an upload names. A restore brings old names back too, and the rule then rested unseen. The base now remembers the last 64 renames.
-  A restore across a swap of two names still leaves each rule with its name.
+  Going by names alone failed across a swap of two, so each rename has its version, and a restore takes back those after its own.
 - That recovery only had to keep the lineage's new field. The backup had already dropped it.
 - That both models agreed on `changed` under a rename. They had never seen those counts for a whole file, and took every row for changed.
 

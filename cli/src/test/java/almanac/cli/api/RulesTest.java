@@ -143,6 +143,31 @@ class RulesTest extends ApiContract {
     }
 
     @Test
+    void ruleFollowsItsColumnThroughARestoreOverSwappedNames() {
+        replace("", PRICES).ok();
+        replace("rename=price:name&rename=name:price", PRICES.replace("name,price", "price,name"))
+                .ok();
+        setRules(RULES.replace("price", "name")).ok();
+
+        http.post(table + "/restore", "{'version':1}").ok();
+
+        assertHas(http.get(table).ok(), "{'rules':" + RULES + "}");
+    }
+
+    @Test
+    void ruleOfALaterColumnThatHadTheSameNameRestsAfterARestore() {
+        replace("", PRICES).ok();
+        replace("rename=price:cost", PRICES.replace("price", "cost")).ok();
+        http.post(table + "/columns", "{'add':['price']}").ok();
+        replace("rename=price:fee", "sku,name,cost,fee\na,Apple,1,x\n").ok();
+        setRules("{'cost':{'type':'number'},'fee':{'max_length':1}}").ok();
+
+        http.post(table + "/restore", "{'version':1}").ok();
+
+        assertHas(http.get(table).ok(), "{'rules':{'price':{'type':'number'},'fee':{'max_length':1}}}");
+    }
+
+    @Test
     void fileIsSkippedAsUnchangedOnlyUnderTheRulesThatItPassed() {
         String file = manyRows(25_000);
         replace("", file).ok();

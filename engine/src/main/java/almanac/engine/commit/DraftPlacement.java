@@ -9,7 +9,6 @@ import almanac.engine.tenant.Crowding;
 import almanac.format.cells.Rename;
 import almanac.format.snapshot.Base;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A table's settings and holders, as a part of a draft's swap. */
@@ -22,14 +21,6 @@ record DraftPlacement(Node node, Draft draft) {
     /** The same, in the swap that brings in a file with so many shards. The table's rules follow the columns that it renames. */
     void showFile(int shards, List<Rename> renames) {
         change(placement -> showing(renamed(placement, renames), shards));
-    }
-
-    /** Those that have rules, or had them when the table was dropped. */
-    Set<String> ruledColumns() {
-        Placement settings = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0
-                ? Placement.FAMILY.decoder().apply(had)
-                : settings();
-        return settings.policy().effectiveRules().byColumn().keySet();
     }
 
     private static Placement renamed(Placement was, List<Rename> renames) {

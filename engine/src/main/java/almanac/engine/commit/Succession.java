@@ -23,7 +23,7 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
     /** {@code renames} are those that the table's rules follow. */
     Base baseWith(Base.Live content, List<Rename> renames) {
         Base next = next(content).with(deliveries());
-        return next.with(next.lineage().with(next.lineage().columns().renamed(renames)));
+        return next.with(next.lineage().with(next.lineage().columns().renamed(renames, draft.nextVersion())));
     }
 
     private Deliveries deliveries() {

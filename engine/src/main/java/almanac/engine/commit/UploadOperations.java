@@ -335,9 +335,8 @@ final class UploadOperations {
         Replacement replacement = work.replacement();
         Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
-        List<Rename> renames = upload.kind() == Upload.Kind.RESTORE
-                ? table.lineage().columns().backTo(content.schema(), placement.ruledColumns())
-                : replacement.renames();
+        Long restored = upload.restored();
+        List<Rename> renames = restored != null ? table.lineage().columns().backTo(restored) : replacement.renames();
         draft.replace(
                 upload.kind() == Upload.Kind.COLUMNS
                         ? Commit.Kind.COLUMNS

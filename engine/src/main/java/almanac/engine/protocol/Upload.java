@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param overwrite whether the file ends all edits at or before the base
  * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
  * @param whole the file that its client cuts into parts, if it stands for the one request that would have carried that
+ * @param restored the version that a restore brings back. Null for other kinds, and in a record of 0.2.0
  * @param origin null also in a record of 0.2.0
  * @param openedMillis 0 in a record of 0.2.0
  */
@@ -45,6 +46,7 @@ public record Upload(
         long base,
         @Nullable Origin origin,
         @JsonInclude(JsonInclude.Include.NON_NULL) Outcome.@Nullable BytesRead whole,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restored,
         Progress progress,
         long openedMillis) {
     public static final Family<Upload> FAMILY =
@@ -244,13 +246,43 @@ public record Upload(
                 chosen,
                 origin,
                 whole,
+                restored,
                 progress,
                 openedMillis);
     }
 
     public Upload startingFrom(@Nullable Origin found) {
         return new Upload(
-                id, table, kind, request, options, overwrite, policy, base, found, whole, progress, openedMillis);
+                id,
+                table,
+                kind,
+                request,
+                options,
+                overwrite,
+                policy,
+                base,
+                found,
+                whole,
+                restored,
+                progress,
+                openedMillis);
+    }
+
+    public Upload restoring(long version) {
+        return new Upload(
+                id,
+                table,
+                kind,
+                request,
+                options,
+                overwrite,
+                policy,
+                base,
+                origin,
+                whole,
+                version,
+                progress,
+                openedMillis);
     }
 
     /** Whether a purge may be committed while it is open. */
@@ -268,7 +300,19 @@ public record Upload(
                 outlastsPurges() && earlier() == Terms.Earlier.STAND && policy.effectiveOnClash() != Terms.OnClash.FILE;
         long later = moves ? Math.max(base, current.lineage().purgedAt()) : base;
         return new Upload(
-                id, table, kind, request, options, overwrite, policy, later, origin, whole, progress, openedMillis);
+                id,
+                table,
+                kind,
+                request,
+                options,
+                overwrite,
+                policy,
+                later,
+                origin,
+                whole,
+                restored,
+                progress,
+                openedMillis);
     }
 
     /** What becomes of the edits at or before its base. */
@@ -295,7 +339,19 @@ public record Upload(
 
     public Upload at(Progress next) {
         return new Upload(
-                id, table, kind, request, options, overwrite, policy, base, origin, whole, next, openedMillis);
+                id,
+                table,
+                kind,
+                request,
+                options,
+                overwrite,
+                policy,
+                base,
+                origin,
+                whole,
+                restored,
+                next,
+                openedMillis);
     }
 
     public Outcome.Ended aborted() {

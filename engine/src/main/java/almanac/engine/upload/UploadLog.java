@@ -203,6 +203,7 @@ public final class UploadLog {
                 0,
                 null,
                 whole,
+                null,
                 progress,
                 node.scheduler().wallMillis());
     }

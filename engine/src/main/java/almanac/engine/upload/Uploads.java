@@ -283,8 +283,10 @@ public final class Uploads {
     }
 
     private UploadResult restore(TableName table, Request request, Restore restore) {
-        Upload draft = log.draft(
-                table, restore.undo() == 0 ? Upload.Kind.RESTORE : Upload.Kind.UNDO, request, restore.options());
+        Upload draft = restore.undo() == 0
+                ? log.draft(table, Upload.Kind.RESTORE, request, restore.options())
+                        .restoring(restore.version())
+                : log.draft(table, Upload.Kind.UNDO, request, restore.options());
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
             workflow.upload().checks().checkOpening(current, history);

@@ -229,6 +229,7 @@ final class Auditor {
                 null,
                 null,
                 null,
+                null,
                 0);
     }
 

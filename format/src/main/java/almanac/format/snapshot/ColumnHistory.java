@@ -1,12 +1,18 @@
 package almanac.format.snapshot;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -15,15 +21,18 @@ import java.util.stream.Stream;
  * @param renames the last ones, oldest first
  * @param added the columns that were added without a file, oldest first
  */
-public record ColumnHistory(List<Rename> renames, List<Added> added) {
+public record ColumnHistory(List<Renamed> renames, List<Added> added) {
     public static final ColumnHistory NONE = new ColumnHistory(List.of(), List.of());
 
     private static final int MOST_RENAMES = 64;
 
+    public record Renamed(Rename rename, long version) {}
+
     public record Added(String column, long version) {}
 
-    public ColumnHistory renamed(List<Rename> more) {
-        List<Rename> all = Stream.concat(renames.stream(), more.stream()).toList();
+    public ColumnHistory renamed(List<Rename> more, long version) {
+        List<Renamed> all = Stream.concat(renames.stream(), more.stream().map(each -> new Renamed(each, version)))
+                .toList();
         return new ColumnHistory(List.copyOf(all.subList(Math.max(0, all.size() - MOST_RENAMES), all.size())), added);
     }
 
@@ -51,29 +60,41 @@ public record ColumnHistory(List<Rename> renames, List<Added> added) {
                 .toList();
     }
 
-    /** For those of the columns that an earlier schema lacks, the names that it has them under. */
-    public List<Rename> backTo(Schema earlier, Collection<String> columns) {
-        List<Rename> back = new ArrayList<>();
-        for (String column : columns) {
-            String name = column;
-            for (Rename rename : renames.reversed()) {
-                boolean goesOn = Schema.indexOf(earlier.columns(), name) < 0
-                        && Schema.fold(rename.to()).equals(Schema.fold(name));
-                name = goesOn ? rename.from() : name;
+    /** What takes back all renames after a version, in one step. */
+    public List<Rename> backTo(long version) {
+        Map<Long, List<Rename>> commits = renames.stream()
+                .filter(each -> each.version() > version)
+                .collect(groupingBy(Renamed::version, TreeMap::new, mapping(Renamed::rename, toList())));
+        Map<String, Rename> back = new TreeMap<>();
+        Set<String> givenUp = new HashSet<>();
+        for (List<Rename> together : commits.values()) {
+            Map<String, Rename> moved = new TreeMap<>();
+            for (Rename rename : together) {
+                Rename before = back.remove(Schema.fold(rename.from()));
+                // A name that is given up again, and that no rename gave, is that of a column which came since.
+                if (givenUp.add(Schema.fold(rename.from())) || before != null) {
+                    String first = before == null ? rename.from() : before.to();
+                    moved.put(Schema.fold(rename.to()), new Rename(rename.to(), first));
+                }
             }
-            if (!name.equals(column) && Schema.indexOf(earlier.columns(), name) >= 0) {
-                back.add(new Rename(column, name));
-            }
+            back.putAll(moved);
         }
-        return back;
+        return back.values().stream()
+                .filter(each -> !each.from().equals(each.to()))
+                .toList();
     }
 
     void encode(Encoder out) {
-        out.list(renames, Rename::encode)
+        out.list(renames, (each, to) -> {
+                    each.rename().encode(to);
+                    to.number(each.version());
+                })
                 .list(added, (each, to) -> to.text(each.column()).number(each.version()));
     }
 
     static ColumnHistory decode(Decoder in) {
-        return new ColumnHistory(in.list(Rename::decode), in.list(from -> new Added(from.text(), from.number())));
+        return new ColumnHistory(
+                in.list(from -> new Renamed(Rename.decode(from), from.number())),
+                in.list(from -> new Added(from.text(), from.number())));
     }
 }
