@@ -5,6 +5,7 @@ import { access } from "./access.js";
 import { useBrowser } from "./browser.js";
 import { everyday } from "./everyday.js";
 import { returnedExports } from "./exports.js";
+import { feeds } from "./feeds.js";
 import { finding } from "./finding.js";
 import { held } from "./held.js";
 import { history } from "./history.js";
@@ -30,6 +31,7 @@ describe("the web page", { timeout: 900_000 }, () => {
     returnedExports,
     kinds,
     finding,
+    feeds,
     refusals,
     transfers,
     proxies,

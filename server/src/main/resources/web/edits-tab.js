@@ -16,15 +16,17 @@ import {
   whenLoaded,
 } from "./dom.js";
 import { editLines, keyHeading } from "./edit-lines.js";
-import { authorOf, brief, cellOf, count } from "./format.js";
-import { choice } from "./forms.js";
-import { clearAll, clearOne, columnsOf, keepOne, listEdits } from "./held-edits.js";
+import { authorOf, brief, cellOf, count, time } from "./format.js";
+import { choice, field, select } from "./forms.js";
+import { clearAll, clearOne, columnsOf, keepFor, keepOne, listEdits } from "./held-edits.js";
 import { Paged } from "./latest.js";
 import { mayEdit } from "./session.js";
+import { state } from "./store.js";
 import { toast, toastError } from "./toasts.js";
 import { goOn } from "./view.js";
 
 const EDITS_PER_PAGE = 50;
+const LIFETIMES = { 3600: "In an hour", 86400: "In a day", 604800: "In a week", 2592000: "In 30 days" };
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -50,8 +52,20 @@ export function editsTab(table, onlyClashes, left) {
         class: "quiet",
         "aria-label": `${label} ${brief(edit.key)}`,
       });
-    const buttons = mayEdit() && actions(action("Clear", askToClear), edit.clash && action("Keep", keep));
-    return editLines(table, shown, [stateOf(shown)], [`${edit.version}`, authorOf(edit), buttons]);
+    const buttons =
+      mayEdit() &&
+      actions(
+        action("Clear", askToClear),
+        edit.clash && action("Keep", edit.expires ? askHowLong : keep),
+        action("Expire", askHowLong),
+      );
+    const until = edit.expires && remark(`until ${time(edit.expires)}`);
+    return editLines(
+      table,
+      shown,
+      [element("div", {}, stateOf(shown), until)],
+      [`${edit.version}`, authorOf(edit), buttons],
+    );
   };
 
   const list = (/** @type {HeldEdit[]} */ edits, /** @type {number} */ listedAt) => {
@@ -98,6 +112,22 @@ export function editsTab(table, onlyClashes, left) {
  */
 function keep(table, edit, listedAt) {
   return keepOne(table, edit, listedAt).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
+}
+
+/** @type {typeof keep} */
+async function askHowLong(table, edit, listedAt) {
+  const wanted = state({ lifetime: "86400" });
+  const action = () => keepFor(table, edit, listedAt, Number(wanted.lifetime) || "never");
+  const isSaved = await confirm(
+    { title: `How long should the edits of ${brief(edit.key)} last?`, table, accept: "Save", action },
+    () => [
+      field("They end", select(wanted, "lifetime", edit.expires ? { ...LIFETIMES, never: "Never" } : LIFETIMES)),
+      paragraph(
+        "Until then the whole row stays as it is now. Afterwards it follows the last file, unless someone has edited it again.",
+      ),
+    ],
+  );
+  if (isSaved) toast(`Kept the edits of ${brief(edit.key)}`);
 }
 
 /** @type {typeof keep} */

@@ -73,10 +73,22 @@ export function keepOne(table, seen, seenVersion) {
 }
 
 /**
+ * Saves an edit again with another deadline. A patch can't have one, so it becomes a put.
  * @param {Table} table
  * @param {HeldEdit} seen
  * @param {number} seenVersion
- * @param {{op: string, row?: Row}} edit
+ * @param {number | "never"} seconds
+ */
+export function keepFor(table, seen, seenVersion, seconds) {
+  const edit = seen.row ? { op: "put", row: seen.row } : { op: "delete" };
+  return saveIfUnchanged(table, seen, seenVersion, { ...edit, expires_in: seconds });
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit} seen
+ * @param {number} seenVersion
+ * @param {{op: string, row?: Row, expires_in?: number | "never"}} edit
  */
 async function saveIfUnchanged(table, { key, version }, seenVersion, edit) {
   const edits = [{ ...edit, key, unchanged_since: Math.max(seenVersion, version) }];

@@ -7,6 +7,7 @@ import { offerExport } from "./export.js";
 import { authorOf, brief, count, time } from "./format.js";
 import { form, input } from "./forms.js";
 import { Paged } from "./latest.js";
+import { refusedFiles } from "./refused-files.js";
 import { restoreVersion, undoUpload } from "./restore.js";
 import { showRowHistory } from "./row-history.js";
 import { mayEdit, mayWrite } from "./session.js";
@@ -22,7 +23,7 @@ const MAX_KEY_CHARACTERS = 40;
  * @typedef {import("./table.js").Table} Table
  *
  * @typedef {object} Page
- * @property {(Commit & {summary: string})[]} commits
+ * @property {(Commit & {summary: string, by: string})[]} commits
  * @property {string | null} next_cursor
  * @property {number} newest the first page's first version
  * @property {number} lastWhole the last change of all rows, or 0 if it is on a later page. It may be a merge or a repeat
@@ -48,6 +49,7 @@ const KINDS = {
 export function historyTab(table) {
   /** @type {Paged<Page>} */
   const pages = new Paged((cursor, earlier) => readHistory(table, cursor, earlier));
+  const refusals = refusedFiles(table);
   const asked = state({ key: "" });
   const reloadAfter = async (/** @type {Promise<boolean>} */ change) => (await change) && pages.restart();
 
@@ -64,7 +66,7 @@ export function historyTab(table) {
       kind === "edit" && upload ? badge("upload as edits", "info") : badge(...KINDS[kind]),
       commit.summary,
       time(commit.time),
-      element("span", { title: commit.token }, commit.actor ? authorOf(commit) : commit.token_names.join(", ")),
+      element("span", { title: commit.token }, commit.by),
       actions(
         ["edit", "replace", "restore"].includes(kind) && action("Inspect", () => inspect(table, commit)),
         isReadable && action("Export", () => offerExport(table, version)),
@@ -106,6 +108,7 @@ export function historyTab(table) {
           pager(pages, ["Newer versions", "Older versions"]),
         ),
       ),
+      refusals(),
       form(
         () => showRowHistory(table, asked.key),
         "actions",
@@ -132,7 +135,7 @@ export function historyTab(table) {
 async function readHistory(table, cursor, earlier) {
   const { commits, next_cursor } = await table.history(cursor, COMMITS_PER_PAGE);
   return {
-    commits: await Promise.all(commits.map(async (commit) => ({ ...commit, summary: await summaryOf(table, commit) }))),
+    commits: await Promise.all(commits.map((commit) => described(table, commit))),
     next_cursor,
     newest: earlier?.newest ?? commits[0].version,
     lastWhole: earlier?.lastWhole || (commits.find(({ kind }) => kind !== "edit" && kind !== "expiry")?.version ?? 0),
@@ -140,11 +143,26 @@ async function readHistory(table, cursor, earlier) {
 }
 
 /**
- * A commit's `rows` are those of its file. A restore brings back edits too, so its rows are counted where that is quick.
+ * An edit's person is in its changes, which are read only if they are few.
  * @param {Table} table
  * @param {Commit} commit
  */
-async function summaryOf(table, commit) {
+async function described(table, commit) {
+  const edited = ["edit", "expiry"].includes(commit.kind) ? commit.inserts + commit.deletes : 0;
+  const changes = edited > 0 && edited <= MAX_NAMED_KEYS ? await table.changesIn(commit.version).catch(() => []) : [];
+  const authored = commit.actor ? [commit] : changes;
+  const authors = authored.some(({ actor }) => actor) ? new Set(authored.map(authorOf)) : commit.token_names;
+  const keys = [...new Set(changes.map(({ key }) => key))].map((key) => brief(key, MAX_KEY_CHARACTERS));
+  return { ...commit, summary: await summaryOf(table, commit, keys.join(", ")), by: [...authors].join(", ") };
+}
+
+/**
+ * A commit's `rows` are those of its file. A restore brings back edits too, so its rows are counted where that is quick.
+ * @param {Table} table
+ * @param {Commit} commit
+ * @param {string} keys those that it edited, if they are few
+ */
+async function summaryOf(table, commit, keys) {
   const { kind, inserts, deletes, rows } = commit;
   const changes = changesText(commit);
   if (kind === "replace") return `A file of ${count(rows, "row")}${changes ? `: ${changes}` : ""}`;
@@ -153,18 +171,7 @@ async function summaryOf(table, commit) {
     return counted === null ? `A file of ${count(rows, "row")}, and the edits on it` : count(counted, "row");
   }
   const edits = [inserts > 0 && `${count(inserts, "row")} written`, deletes > 0 && `${count(deletes, "row")} deleted`];
-  const keys = await keysOf(table, commit).catch(() => "");
   return `${changes ?? edits.filter(Boolean).join(", ")}${keys && `: ${keys}`}`;
-}
-
-/**
- * @param {Table} table
- * @param {Commit} commit
- */
-async function keysOf(table, { version, inserts, deletes }) {
-  if (inserts + deletes === 0 || inserts + deletes > MAX_NAMED_KEYS) return "";
-  const keys = new Set((await table.changesIn(version)).map(({ key }) => key));
-  return [...keys].map((key) => brief(key, MAX_KEY_CHARACTERS)).join(", ");
 }
 
 /**

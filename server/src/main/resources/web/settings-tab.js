@@ -25,8 +25,11 @@ const LABELS = {
   settle_hours: "Hours until an edit settles",
   allow_shrink: "Allow files with far fewer rows",
   max_removed_percent: "Most keys that a file may remove, in percent",
+  deletions_expire_in: "Seconds for which a deleted key is remembered",
   overwrite_edits: "Uploads replace earlier edits by default",
 };
+
+const NUMBERS = ["copies", "settle_hours", "max_removed_percent", "deletions_expire_in"];
 
 /**
  * By the table's path, since a save outlasts its form.
@@ -64,6 +67,7 @@ export class SettingsTab extends State {
       copies: `${settings.copies}`,
       settle_hours: `${settings.settle_hours}`,
       max_removed_percent: `${settings.max_removed_percent ?? ""}`,
+      deletions_expire_in: `${settings.deletions_expire_in ?? ""}`,
     };
     const lastOf = (/** @type {Change[]} */ changes, /** @type {Name} */ name) =>
       changes.findLast((change) => change.name === name);
@@ -126,6 +130,11 @@ export class SettingsTab extends State {
           input(fields, "max_removed_percent", { type: "number", min: 0, max: 100, step: "any" }),
           "Leave it empty for no limit.",
         ),
+        field(
+          LABELS.deletions_expire_in,
+          input(fields, "deletions_expire_in", { type: "number", min: 1 }),
+          "Only for keys that the last file lacks. Left empty, they are remembered for good, and take room.",
+        ),
         choice(
           checkbox(fields, "allow_shrink"),
           LABELS.allow_shrink,
@@ -157,7 +166,7 @@ export class SettingsTab extends State {
  */
 async function send(table, changes) {
   const asStored = (/** @type {Name} */ name, /** @type {unknown} */ shown) =>
-    shown === "" ? null : ["copies", "settle_hours", "max_removed_percent"].includes(name) ? Number(shown) : shown;
+    shown === "" ? null : NUMBERS.includes(name) ? Number(shown) : shown;
   const body = Object.fromEntries(changes.map(({ name, own }) => [name, asStored(name, own)]));
   const known = Object.fromEntries(changes.map(({ name, seen }) => [name, asStored(name, seen)]));
   for (let isSaved = changes.length === 0; ; ) {

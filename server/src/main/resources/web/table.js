@@ -150,7 +150,7 @@ export class Table extends State {
 
   /**
    * @param {number} version of an edit
-   * @returns {Promise<{key: string, op: string, row: Row | null}[]>}
+   * @returns {Promise<({key: string, op: string, row: Row | null} & Authored)[]>}
    */
   async changesIn(version) {
     return (await read(`${this.path}/changes`, { query: { after: version - 1, limit: 1 } })).changes;

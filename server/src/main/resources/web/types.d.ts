@@ -52,6 +52,7 @@ interface Description {
   kept_versions: number[];
   undoable: { upload: string; version: number; time: string; created: boolean } | null;
   replaced_at: number;
+  last_replace: string | null;
   shards: number;
   copies: { node: string; version: number | null; shards: number[] }[];
   settings: Settings;
@@ -75,6 +76,7 @@ interface Settings {
   settle_hours: number;
   allow_shrink: boolean;
   max_removed_percent: number | null;
+  deletions_expire_in: number | null;
 }
 
 interface RowPage {
@@ -149,6 +151,7 @@ interface EditMark {
 interface HeldEdit extends EditMark, Authored {
   row: Row | null;
   file_row: Row | null;
+  expires: string | null;
 }
 
 interface Preview extends UploadResult {
