@@ -103,8 +103,7 @@ final class BucketOrigin implements Origin {
 
     private Listing list() throws IOException {
         if (!isPrefix()) {
-            HeadObjectResponse head =
-                    s3.headObject(request -> request.bucket(bucket).key(key));
+            HeadObjectResponse head = head();
             S3Object object = S3Object.builder()
                     .key(key)
                     .eTag(head.eTag())
@@ -125,6 +124,19 @@ final class BucketOrigin implements Origin {
         }
         objects.sort(Comparator.comparing(S3Object::key));
         return new Listing(objects, now);
+    }
+
+    /** The refusal of a HEAD has no body, so the SDK has no words for it. */
+    private HeadObjectResponse head() throws IOException {
+        try {
+            return s3.headObject(request -> request.bucket(bucket).key(key));
+        } catch (S3Exception refusal) {
+            throw new IOException(
+                    refusal.statusCode() == 404
+                            ? "the source names no object. If it is a prefix, end it with /"
+                            : "the source answered with HTTP " + refusal.statusCode(),
+                    refusal);
+        }
     }
 
     /** Names that start with a dot or an underscore are an export's notes. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from it may hold a password, like {@code headers}, so neither goes into a message or to the cluster
  * @param quiet how long it must have been still before it is read
- * @param s3 its {@code s3_endpoint} and {@code s3_region}, if it gives them
+ * @param s3 those of its fields whose names start with {@code s3_}
  */
 public record Source(
         TableName table,

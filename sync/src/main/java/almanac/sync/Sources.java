@@ -19,9 +19,17 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads sources.json. */
 public final class Sources {
-    private static final List<String> S3_FIELDS = List.of("s3_endpoint", "s3_region");
+    private static final List<String> S3_FIELDS = List.of("s3_endpoint", "s3_region", "s3_credentials");
     private static final List<String> FIELDS = List.of(
-            "table", "from", "every_seconds", "quiet_seconds", "options", "headers", "s3_endpoint", "s3_region");
+            "table",
+            "from",
+            "every_seconds",
+            "quiet_seconds",
+            "options",
+            "headers",
+            "s3_endpoint",
+            "s3_region",
+            "s3_credentials");
     private static final List<String> OWN_OPTIONS =
             List.of("source", "if_source", "base", "as_edits", "dry_run", "same_as");
     private static final long DEFAULT_SECONDS = 300;
@@ -76,6 +84,9 @@ public final class Sources {
                 });
         Map<String, String> s3 = new HashMap<>();
         S3_FIELDS.stream().filter(entry::has).forEach(name -> s3.put(name, text(entry.path(name), name)));
+        if (!s3.getOrDefault("s3_credentials", "environment").matches("environment|sdk")) {
+            throw new IllegalArgumentException("s3_credentials is environment or sdk");
+        }
         Map<String, String> headers = new HashMap<>();
         object(entry, "headers").forEachEntry((name, value) -> headers.put(name, text(value, "a header")));
         JsonNode options = object(entry, "options");

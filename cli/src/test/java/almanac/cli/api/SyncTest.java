@@ -205,6 +205,19 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void prefixWithoutItsSlashIsExplained(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = S3Server.start(folder)) {
+            bucket = s3.client();
+            assertThat(pass("s3://exports/prices")).isEqualTo(Result.FAILED);
+            assertThat(passes)
+                    .singleElement()
+                    .extracting(Pass::message)
+                    .asString()
+                    .contains("end it with /");
+        }
+    }
+
+    @Test
     void commandSyncsObjectsAndUrlsAndFailsIfAnyIsNotCurrent(@TempDir Path folder, @TempDir Path home)
             throws Exception {
         try (S3Server s3 = S3Server.start(folder)) {
@@ -228,6 +241,29 @@ class SyncTest extends ApiContract {
             s3.put("late.csv", A);
             assertThat(installed.ok(variables, "sync sources.json --once").out())
                     .contains("/late uploaded", "/one unchanged", "/prices unchanged");
+
+            Path profile = Files.writeString(
+                    home.resolve("credentials"),
+                    "[default]%naws_access_key_id=%s%naws_secret_access_key=%s%n"
+                            .formatted(
+                                    variables.put("AWS_ACCESS_KEY_ID", ""),
+                                    variables.put("AWS_SECRET_ACCESS_KEY", "")));
+            variables.putAll(Map.of(
+                    "AWS_SHARED_CREDENTIALS_FILE",
+                    profile.toString(),
+                    "AWS_CONFIG_FILE",
+                    "/dev/null",
+                    "AWS_PROFILE",
+                    "default",
+                    "AWS_EC2_METADATA_DISABLED",
+                    "true"));
+            Files.writeString(
+                    home.resolve("profile.json"),
+                    "{'sources':[{'table':'%s/role','from':'s3://exports/late.csv','s3_credentials':'sdk'}]}"
+                            .formatted(tenantName)
+                            .replace('\'', '"'));
+            assertThat(installed.ok(variables, "sync profile.json --once").out())
+                    .contains("/role uploaded");
         }
     }
 
