@@ -159,7 +159,17 @@ public final class Uploads {
             });
             return ((Outcome.Ended) earlier).orThrow();
         }
-        return restore(table, request, restore);
+        try {
+            return restore(table, request, restore);
+        } catch (AlmanacException e) {
+            // Release 0.1.0 knew an undo by the restore that it amounts to.
+            if (e.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED
+                    && new KeyedWrites(node, log.writes()::send).earlier(table, Request.of(caller, restore))
+                            instanceof Outcome.Ended ended) {
+                return ended.orThrow();
+            }
+            throw e;
+        }
     }
 
     /** Adds empty columns, by writing the table anew. Edits go on meanwhile, and merges wait. Returns the version. */
