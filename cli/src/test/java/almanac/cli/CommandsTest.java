@@ -96,6 +96,21 @@ class CommandsTest {
     }
 
     @Test
+    void changesOfOneKeyGoBackAsFarAsTheHistory() throws Exception {
+        Table table = cluster.client().table("acme/shortened");
+        table.create("sku", List.of("sku"));
+        table.put("a", Map.of());
+        table.put("b", Map.of());
+        table.purge();
+        long version = table.delete("a").version();
+
+        JsonNode changes =
+                almanac.ok("changes acme/shortened --key a --json").json().required("changes");
+        assertThat(changes).map(change -> change.required("version").asLong()).containsExactly(version);
+        almanac.run("changes acme/shortened").expect(Exit.USAGE);
+    }
+
+    @Test
     void aClashIsToldListedAndCleared() throws Exception {
         almanac.write("monday.csv", "sku,price\na,1\nb,2\nc,3\n");
         almanac.write("tuesday.csv", "id,cost\na,10\nb,20\nc,3\n");

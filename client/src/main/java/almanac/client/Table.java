@@ -376,7 +376,12 @@ public final class Table {
         return changes(afterVersion, key, paging, Duration.ZERO);
     }
 
-    private Page<Change> changes(long afterVersion, @Nullable String key, Paging paging, Duration wait) {
+    /** The same, as far back as the history goes. */
+    public Page<Change> changesOf(String key, Paging paging) {
+        return changes(null, key, paging, Duration.ZERO);
+    }
+
+    private Page<Change> changes(@Nullable Long afterVersion, @Nullable String key, Paging paging, Duration wait) {
         return Page.read(
                 transport,
                 () -> Call.get(path + "/changes")

@@ -1,6 +1,7 @@
 package almanac.cli.table;
 
 import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.IdempotencyKey;
 import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
@@ -46,10 +47,14 @@ public final class HistoryCommands {
                 "List the row changes after a version, oldest first.",
                 "A commit is always shown whole, even past --limit."
             },
-            footer = "  almanac changes acme/prices --after 455")
+            footer = {"  almanac changes acme/prices --after 455", "  almanac changes acme/prices --key sku-1"})
     public static final class Changes extends TableCommand {
-        @Option(names = "--after", required = true, paramLabel = "VERSION", description = "The version to start after.")
-        long after;
+        @Option(
+                names = "--after",
+                paramLabel = "VERSION",
+                description = "The version to start after. With --key, the default is the start of the history.")
+        @Nullable
+        Long after;
 
         @Option(names = "--key", paramLabel = "KEY", description = "Leave out the edits of other rows.")
         @Nullable
@@ -62,12 +67,11 @@ public final class HistoryCommands {
         protected Exit run(Table table) {
             List<JsonTree> changes = new ArrayList<>();
             Page<Change> page;
-            long through = after;
+            Long through = after;
             do {
                 // A page holds whole commits. A follower goes on after a version, so the rest of one would be lost to
                 // it.
-                Paging paging = Listing.paging(listing.limit() - changes.size());
-                page = key == null ? table.changes(through, paging) : table.changesOf(key, through, paging);
+                page = page(table, through, Listing.paging(listing.limit() - changes.size()));
                 page.items().forEach(change -> changes.add(change.json()));
                 through = page.json().required("version").asLong();
             } while (page.nextCursor().isPresent() && changes.size() < listing.limit());
@@ -79,6 +83,16 @@ public final class HistoryCommands {
                 output.remark("There are more changes. Go on with --after " + through);
             }
             return Exit.OK;
+        }
+
+        private Page<Change> page(Table table, @Nullable Long version, Paging paging) {
+            if (key != null) {
+                return version == null ? table.changesOf(key, paging) : table.changesOf(key, version, paging);
+            }
+            if (version == null) {
+                throw new Failure(Exit.USAGE, "Give --after VERSION, or --key KEY for all changes of one row.");
+            }
+            return table.changes(version, paging);
         }
     }
 

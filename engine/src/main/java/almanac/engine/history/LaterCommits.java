@@ -51,12 +51,32 @@ record LaterCommits(Deque<Snapshot> snapshots, long through) {
         }
     }
 
+    /** The lowest version whose later commits are all kept. */
+    static long start(History history, Snapshot latest) {
+        long gone = 0;
+        long kept = latest.version() + 1;
+        while (kept - gone > 1) {
+            long middle = (gone + kept) >>> 1;
+            if (ifKept(history, latest, middle) == null) {
+                gone = middle;
+            } else {
+                kept = middle;
+            }
+        }
+        return gone;
+    }
+
     private static Snapshot kept(History history, Snapshot from, long version) {
-        Snapshot snapshot = history.find(from, version);
-        if (snapshot == null || !history.keepsChangeOf(snapshot.commit())) {
+        Snapshot snapshot = ifKept(history, from, version);
+        if (snapshot == null) {
             throw History.expired();
         }
         return snapshot;
+    }
+
+    private static @Nullable Snapshot ifKept(History history, Snapshot from, long version) {
+        Snapshot snapshot = history.find(from, version);
+        return snapshot != null && history.keepsChangeOf(snapshot.commit()) ? snapshot : null;
     }
 
     /** A key's entry names its last edit, so the commits since then need not be read. */

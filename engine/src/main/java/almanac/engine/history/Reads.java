@@ -161,6 +161,12 @@ public final class Reads {
         });
     }
 
+    /** The lowest version after which all changes can still be listed. */
+    public long startOfChanges(TableName name) {
+        Snapshot latest = history.latest(name).snapshot();
+        return History.unlessExpired(node, name, () -> LaterCommits.start(history, latest));
+    }
+
     /** All the pages that follow from a first one are of its version. */
     public RowPage rows(TableName name, @Nullable String cursor, int limit, Charge charge) {
         return rows(name, null, RowQuery.ALL, cursor, limit, charge);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
@@ -175,6 +176,29 @@ class ExpiriesTest {
                             + changes(scene, first.through(), "often").changes().size())
                     .isEqualTo(300);
         });
+    }
+
+    @Test
+    void changesOfOneKeyStartWhereTheHistoryDoes() {
+        Scene.large(scene -> {
+            scene.replace("", file(2, "1"));
+            long old = scene.put("k0", "a=2");
+            assertThat(startOfChanges(scene)).isZero();
+
+            scene.outside.sleep(2 * Scene.SHORT_HISTORY_MILLIS);
+            long recent = scene.put("k0", "a=3");
+            scene.put("k1", "a=3");
+
+            assertThat(startOfChanges(scene)).isEqualTo(old);
+            assertThat(changes(scene, old, "k0").changes())
+                    .map(Reads.Change::version)
+                    .containsExactly(recent);
+            Scene.assertRefused(ErrorCode.VERSION_EXPIRED, () -> changes(scene, old - 1, "k0"));
+        });
+    }
+
+    private static long startOfChanges(Scene scene) {
+        return scene.call(engine -> engine.reads().startOfChanges(TABLE));
     }
 
     private static Reads.Changes changes(Scene scene, long after, String key) {

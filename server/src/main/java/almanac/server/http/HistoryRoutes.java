@@ -88,8 +88,12 @@ final class HistoryRoutes {
         int limit = options.pageLimit();
         String key = options.text("key");
         long waitMillis = Math.min(options.number("wait_ms", 0), MAX_POLL_MILLIS);
+        boolean wantsAllOfKey = key != null && cursor == null && options.number("after") == null;
         return exchange.capacity
-                .run(() -> engine.reads().changes(table, after, key, limit, waitMillis, exchange.charge()))
+                .run(() -> {
+                    long start = wantsAllOfKey ? engine.reads().startOfChanges(table) : after;
+                    return engine.reads().changes(table, start, key, limit, waitMillis, exchange.charge());
+                })
                 .thenCompose(found -> {
                     Map<String, Object> reply = fields("version", found.through());
                     reply.put("next_cursor", found.more() ? exchange.cursorTo(Page.cursor(found.through())) : null);
