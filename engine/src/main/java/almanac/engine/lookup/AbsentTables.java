@@ -1,9 +1,8 @@
 package almanac.engine.lookup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Directory;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Whereabouts;
 import almanac.engine.core.AlmanacException;
@@ -12,10 +11,8 @@ import almanac.engine.core.Problem;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
-import almanac.format.cells.KeyHash;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,20 +27,21 @@ final class AbsentTables {
     private static final long STALE_MILLIS = 5000;
     private static final long RETRY_MILLIS = 200;
     private static final long NEVER = Long.MAX_VALUE / 2;
-    private static final int WAYS = 8;
     private static final Map<String, Object> STALE = Map.of("stale", true);
     private static final Map<String, Object> FRESH = Map.of("stale", false);
 
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Directory directory;
-    private final KeyHash hash = new KeyHash(0);
-    private final int slots;
+    private final long mostBytes;
     private final Signal passed = new Signal();
     private final AtomicBoolean renewing = new AtomicBoolean();
 
-    /** The hashes of the names that were absent after a barrier. One that loses its slot only costs another barrier. */
-    private volatile @Nullable AtomicLongArray sure;
+    /**
+     * The names that were absent after a barrier, and of which the feed has said nothing since. One that is forgotten only costs
+     * another barrier.
+     */
+    private volatile @Nullable AbsentNames sure;
 
     /** When the last barrier that passed was asked for, and when the first one after it was. */
     private volatile long asOfMillis = -NEVER;
@@ -61,27 +59,28 @@ final class AbsentTables {
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.directory = directory;
-        this.slots = Integer.highestOneBit(Math.clamp(mostBytes / Long.BYTES, WAYS, 1 << 22));
+        this.mostBytes = mostBytes;
     }
 
+    /** It forgets a name whenever the {@link Directory} would. */
     void start() {
-        String prefix = Pointer.FAMILY.prefix();
         catalog.onChange(key -> {
-            AtomicLongArray names = sure;
-            int slot = names != null && key.startsWith(prefix) ? find(hashOf(key.substring(prefix.length()))) : -1;
-            if (names != null && slot >= 0) {
-                names.set(slot, 0);
+            AbsentNames names = sure;
+            if (names != null
+                    && (key.startsWith(Pointer.FAMILY.prefix()) || key.startsWith(Placement.FAMILY.prefix()))) {
+                names.remove(key.substring(key.indexOf('/') + 1));
             }
         });
+        catalog.onReload(() -> sure = null);
     }
 
     /** The error for a lookup without a token, if that needs no waiting. Any thread. */
     @Nullable
     Problem known(TableName table) {
         long labelMillis = asOfMillis;
-        Whereabouts whereabouts = catalog.servesLookups() ? directory.known(table) : null;
-        return whereabouts != null && !whereabouts.exists() && needsNoBarrier(table)
-                ? notFound(table, labelMillis)
+        long now = scheduler.monotonicMillis();
+        return isSure(table, now) || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table))
+                ? notFound(table, labelMillis, now)
                 : null;
     }
 
@@ -93,7 +92,7 @@ final class AbsentTables {
         boolean certain = hasToken;
         if (hasToken) {
             passBarrier(deadline);
-        } else if (!needsNoBarrier(table)) {
+        } else if (!isSure(table, scheduler.monotonicMillis()) && !isCutOff(scheduler.monotonicMillis())) {
             long barrier = askForBarrier();
             long waitedMillis = Math.max(0, scheduler.monotonicMillis() - unansweredSinceMillis);
             long millis = Math.min(PATIENCE_MILLIS - waitedMillis, deadline.endMillis() - scheduler.monotonicMillis());
@@ -101,10 +100,12 @@ final class AbsentTables {
         }
         long labelMillis = asOfMillis;
         if (!directory.find(table, deadline.endMillis()).exists()) {
-            if (certain) {
+            // The directory keeps no answer that a change has overtaken.
+            if (certain && seemsAbsent(table)) {
                 remember(table);
             }
-            throw new AlmanacException(hasToken ? table.notFound(FRESH) : notFound(table, labelMillis));
+            throw new AlmanacException(
+                    hasToken ? table.notFound(FRESH) : notFound(table, labelMillis, scheduler.monotonicMillis()));
         }
     }
 
@@ -117,19 +118,26 @@ final class AbsentTables {
         }
     }
 
-    /** While names are being asked for, it keeps their label fresh in the background. Any thread. */
-    private boolean needsNoBarrier(TableName table) {
-        long now = scheduler.monotonicMillis();
-        if (now - asOfMillis > PATIENCE_MILLIS && !renewing.get() && renewing.compareAndSet(false, true)) {
-            scheduler.start("absent tables", this::askForBarrier);
-        }
-        boolean cutOff = now - unansweredSinceMillis >= PATIENCE_MILLIS || catalog.silentMillis() >= PATIENCE_MILLIS;
-        return cutOff || (now - asOfMillis < STALE_MILLIS - PATIENCE_MILLIS && find(hashOf(table.toString())) >= 0);
+    private boolean isSure(TableName table, long now) {
+        AbsentNames names = sure;
+        return names != null && now - asOfMillis < STALE_MILLIS - PATIENCE_MILLIS && names.contains(table.toString());
     }
 
-    /** {@code labelMillis} was read before the directory was. */
-    private Problem notFound(TableName table, long labelMillis) {
-        return table.notFound(scheduler.monotonicMillis() - labelMillis > STALE_MILLIS ? STALE : FRESH);
+    private boolean isCutOff(long now) {
+        return now - unansweredSinceMillis >= PATIENCE_MILLIS || catalog.silentMillis() >= PATIENCE_MILLIS;
+    }
+
+    private boolean seemsAbsent(TableName table) {
+        Whereabouts whereabouts = directory.known(table);
+        return whereabouts != null && !whereabouts.exists();
+    }
+
+    /** {@code labelMillis} was read before the name was looked for. While names are asked for, it is kept fresh in the background. Any thread. */
+    private Problem notFound(TableName table, long labelMillis, long now) {
+        if (now - labelMillis > PATIENCE_MILLIS && !renewing.get() && renewing.compareAndSet(false, true)) {
+            scheduler.start("absent tables", this::askForBarrier);
+        }
+        return table.notFound(now - labelMillis > STALE_MILLIS ? STALE : FRESH);
     }
 
     /** Returns its number. */
@@ -166,38 +174,11 @@ final class AbsentTables {
     }
 
     private void remember(TableName table) {
-        AtomicLongArray names = sure;
+        AbsentNames names = sure;
         if (names == null) {
-            names = new AtomicLongArray(slots);
+            names = new AbsentNames(mostBytes, scheduler.random());
             sure = names;
         }
-        long name = hashOf(table.toString());
-        if (find(name) < 0) {
-            int first = firstSlot(name);
-            int slot = first + (int) (scheduler.random() & WAYS - 1);
-            for (int way = first; way < first + WAYS; way++) {
-                slot = names.get(way) == 0 ? way : slot;
-            }
-            names.set(slot, name);
-        }
-    }
-
-    private int find(long name) {
-        AtomicLongArray names = sure;
-        for (int slot = firstSlot(name), end = slot + WAYS; names != null && slot < end; slot++) {
-            if (names.get(slot) == name) {
-                return slot;
-            }
-        }
-        return -1;
-    }
-
-    private int firstSlot(long name) {
-        return (int) (name >>> Integer.SIZE) & (slots - WAYS);
-    }
-
-    /** Never 0, which is an empty slot. */
-    private long hashOf(String name) {
-        return hash.of(name.getBytes(UTF_8)) | 1;
+        names.add(table.toString());
     }
 }

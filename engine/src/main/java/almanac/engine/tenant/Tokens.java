@@ -83,7 +83,12 @@ public final class Tokens {
     @SuppressWarnings("ReferenceEquality")
     public boolean stillHolds(Grant grant) {
         if (grant.access() == Grant.Access.ADMIN) {
-            return admins.stream().anyMatch(admin -> admin.grant() == grant);
+            for (Admin admin : admins) {
+                if (admin.grant() == grant) {
+                    return true;
+                }
+            }
+            return false;
         }
         if (revocations.hasHeardOf(grant.token())) {
             return false;

@@ -6,6 +6,9 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
@@ -43,6 +46,35 @@ class AbsentTablesTest {
             long version = scene.replace("", "id,a", "k,1").version();
             assertThat(lookUp(scene, node, TABLE, version).rows().found(0)).isTrue();
             assertThat(atOnce(node, TABLE, 0)).isNull();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatHoldsNoCopyStopsCallingANewTableAbsent(boolean missesTheNews) {
+        Scene.small(scene -> {
+            Machine node = scene.cluster.machine("serve-3");
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(new Transaction().replace(catalog.read(Draining.FAMILY, node.id), new Draining(0)));
+            });
+            assertAbsent(scene, node, TABLE, false);
+            scene.outside.sleep(500);
+            assertThat(atOnce(node, TABLE, 0)).isNotNull();
+
+            // A feed that gives only whole maps says nothing of a table outside the node's share.
+            scene.network.weather = new Weather(1000, 0, 0, 0, 0, missesTheNews ? 1 : 0, 0);
+            scene.replace("", "id,a", "k,1");
+            scene.outside.await(node.serve(engine -> {
+                engine.node().catalog().sync();
+                return true;
+            }));
+            scene.network.weather = Weather.CALM;
+            assertAbsent(scene, node, new TableName(TABLE.tenant(), "other"), false);
+
+            assertThat(scene.front.engine.node().placement(TABLE).holders()).doesNotContain(node.id);
+            assertThat(atOnce(node, TABLE, 0)).isNull();
+            assertThat(lookUp(scene, node, TABLE, 0).rows().found(0)).isTrue();
         });
     }
 

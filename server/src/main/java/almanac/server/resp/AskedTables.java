@@ -31,7 +31,7 @@ final class AskedTables {
         if (table != null && table.spelling.length == to - from && Bytes.areAt(table.spelling, bytes, from)) {
             return table;
         }
-        lastSlot = KeyHash.partition(hash.of(bytes, from, to - from), SLOT_BITS);
+        lastSlot = slotOf(bytes, from, to - from);
         table = slots[lastSlot];
         if (table == null || !Arrays.equals(bytes, from, to, table.spelling, 0, table.spelling.length)) {
             table = parse(Arrays.copyOfRange(bytes, from, to));
@@ -62,6 +62,15 @@ final class AskedTables {
         if (table.tally.isNobodys && table.name != null) {
             table.tally = metrics.tallyOf(table.name.tenant());
         }
+    }
+
+    /** For a missing table. Those are so many that parsing a name again is quicker than fetching it from memory. */
+    void forget(AskedTable table) {
+        slots[slotOf(table.spelling, 0, table.spelling.length)] = null;
+    }
+
+    private int slotOf(byte[] bytes, int from, int length) {
+        return KeyHash.partition(hash.of(bytes, from, length), SLOT_BITS);
     }
 
     private AskedTable parse(byte[] spelling) {

@@ -60,7 +60,7 @@ final class ReadReplies {
     }
 
     /**
-     * Writes and counts about a slice of the replies to commands that are {@linkplain Reads#isLikeLast like} one that has just been
+     * Writes and counts about a slice of the replies to commands that {@linkplain ReadList#isRepeat repeat} one that has just been
      * answered. Returns the first that it leaves.
      */
     int writeLike(Reads reads, int first, long nanos) {
@@ -74,7 +74,9 @@ final class ReadReplies {
         int columns = answer.schema().columns().size();
         int firstPlace = reads.placeOf(read.firstKey());
         int count = 0;
-        for (int end = out.size() + Turn.SLICE_BYTES; out.size() < end && reads.isLikeLast(first + count); count++) {
+        for (int end = out.size() + Turn.SLICE_BYTES;
+                out.size() < end && reads.commands.isRepeat(first + count);
+                count++) {
             if (read.form() == Form.LOOKUP) {
                 out.head('*', LABELS + 1);
                 labels.writeOfLookup(out);

@@ -33,28 +33,10 @@ final class Reads {
             long minVersion,
             List<String> fields,
             int firstKey,
-            int endKey,
-            boolean isLikeLast) {
-        Read(
-                RespConnection asker,
-                Grant grant,
-                Form form,
-                boolean resp3,
-                long minVersion,
-                List<String> fields,
-                int firstKey,
-                int endKey) {
-            this(asker, grant, form, resp3, minVersion, fields, firstKey, endKey, false);
-        }
-
-        /** The same for the next key. */
-        private Read again() {
-            return new Read(asker, grant, form, resp3, minVersion, fields, endKey, endKey + 1, true);
-        }
-
-        /** The same where so many keys before it are left out. */
-        private Read without(int keys) {
-            return new Read(asker, grant, form, resp3, minVersion, fields, firstKey - keys, endKey - keys);
+            int endKey) {
+        /** The same for the keys so many places later. */
+        Read movedBy(int keys) {
+            return new Read(asker, grant, form, resp3, minVersion, fields, firstKey + keys, endKey + keys);
         }
     }
 
@@ -107,7 +89,7 @@ final class Reads {
         }
     }
 
-    final List<Read> commands = new ArrayList<>();
+    final ReadList commands = new ReadList();
     final List<Part> parts = new ArrayList<>();
 
     private final byte[] keyBytes;
@@ -182,24 +164,26 @@ final class Reads {
     }
 
     /**
-     * Adds a command that is the last one again but for its last argument, if that is its only key, and of the same table. What was
-     * checked for the last holds for it. False if it must be added as any other.
+     * Adds the next commands for as long as they are the last one again but for their last argument, which is their only key, and of
+     * the same table. What was checked for the last holds for them. Returns whether the parser is left at one that is yet to be added.
      */
-    boolean addLike(RespParser command) {
+    boolean addRepeats(RespParser command) {
         Read last = commands.getLast();
         Part part = partOf(last.firstKey());
-        int from = command.start(command.count() - 1);
-        int length = command.length(command.count() - 1);
-        boolean namesTable = last.form() != Form.LOOKUP;
-        if (expectedBytes >= Turn.SLICE_BYTES
-                || !hasRoomFor(1, length)
-                || (namesTable && !part.table.starts(command.array(), from, length))) {
-            return false;
+        int argument = command.count() - 1;
+        int prefix = last.form() == Form.LOOKUP ? 0 : part.table.spelling.length + 1;
+        while (command.nextLike()) {
+            int from = command.start(argument);
+            int length = command.length(argument);
+            if (expectedBytes >= Turn.SLICE_BYTES
+                    || !hasRoomFor(1, length)
+                    || (prefix > 0 && !part.table.starts(command.array(), from, length))) {
+                return true;
+            }
+            addKey(part, command.array(), from + prefix, length - prefix);
+            commands.repeatLast();
         }
-        int prefix = namesTable ? part.table.spelling.length + 1 : 0;
-        addKey(part, command.array(), from + prefix, length - prefix);
-        commands.add(last.again());
-        return true;
+        return false;
     }
 
     private void added(Part part, int keys, int bytes) {
@@ -229,11 +213,6 @@ final class Reads {
             part.bytes -= size - keyStart(keyCount);
             size = keyStart(keyCount);
         }
-    }
-
-    /** Whether there is such a command, which came by {@link #addLike}. */
-    boolean isLikeLast(int command) {
-        return command < commands.size() && commands.get(command).isLikeLast();
     }
 
     Part partOf(int key) {
@@ -335,7 +314,7 @@ final class Reads {
             run.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
         }
         for (int command = first; command < end; command++) {
-            run.commands.add(commands.get(command).without(firstKey));
+            run.commands.add(commands.get(command).movedBy(-firstKey));
         }
         run.sortKeys();
         int[] places = Arrays.copyOfRange(placeInPart, firstKey, endKey);
@@ -384,7 +363,7 @@ final class Reads {
             Part own = alone.partFor(partOf(key).table, read.minVersion());
             alone.addKey(own, keyBytes, keyStart(key), keyEnds[key] - keyStart(key));
         }
-        alone.commands.add(read.without(read.firstKey()));
+        alone.commands.add(read.movedBy(-read.firstKey()));
         alone.closeParts();
         return alone;
     }
@@ -428,13 +407,23 @@ final class Reads {
         for (Part part : parts) {
             part.keys = new Keys(new byte[part.bytes + Bytes.SLACK], new int[part.count]);
         }
-        for (int key = 0; key < keyCount; key++) {
-            Keys keys = partOf(key).keys();
-            int start = keys.start(placeInPart[key]);
-            int length = keyEnds[key] - keyStart(key);
-            Words.copy(keyBytes, keyStart(key), keys.bytes(), start, length);
-            keys.ends()[placeInPart[key]] = start + length;
+        for (int key = 0; key < keyCount; ) {
+            key = copyNeighbours(key);
         }
+    }
+
+    /** Copies a key to its part, with those right after it that have the same. Returns the next. */
+    private int copyNeighbours(int first) {
+        Keys keys = partOf(first).keys();
+        int[] ends = keys.ends();
+        int from = keyStart(first);
+        int to = keys.start(placeInPart[first]);
+        int key = first;
+        for (; key < keyCount && partOfKey[key] == partOfKey[first]; key++) {
+            ends[placeInPart[key]] = keyEnds[key] - from + to;
+        }
+        Words.copy(keyBytes, from, keys.bytes(), to, keyStart(key) - from);
+        return key;
     }
 
     private int keyStart(int key) {

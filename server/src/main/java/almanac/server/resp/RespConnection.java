@@ -220,7 +220,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             RespParser command = requireNonNull(waiting);
             Form form = session.isInTransaction() ? null : Form.of(command);
             if (form != null && gather(form, command)) {
-                waiting = command.equals(parser) && form.endsWithOnlyKey(command) ? gatherLike() : null;
+                waiting = command.equals(parser) && form.endsWithOnlyKey(command) && turn.gathered.addRepeats(parser)
+                        ? parser
+                        : null;
             } else {
                 // What was gathered comes first, and its replies may leave no room for this.
                 turn.answerGathered();
@@ -342,16 +344,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             gathered.removeLast();
         }
         return !isLarge;
-    }
-
-    /** A pipeline mostly repeats one command with other keys. Returns the parser if it is left at a command that has yet to run. */
-    private @Nullable RespParser gatherLike() {
-        while (parser.nextLike()) {
-            if (!turn.gathered.addLike(parser)) {
-                return parser;
-            }
-        }
-        return null;
     }
 
     private void run(@Nullable Form form, RespParser command) {

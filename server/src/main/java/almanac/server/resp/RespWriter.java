@@ -83,7 +83,9 @@ final class RespWriter {
 
     /** A message may quote a user's text, which must not end the line. */
     private void error(String code, String message, String label) {
-        raw(("-" + code + " " + message.replace('\r', ' ').replace('\n', ' ') + label + "\r\n").getBytes(UTF_8));
+        boolean isOneLine = message.indexOf('\r') < 0 && message.indexOf('\n') < 0;
+        String line = isOneLine ? message : message.replace('\r', ' ').replace('\n', ' ');
+        raw(("-" + code + " " + line + label + "\r\n").getBytes(UTF_8));
     }
 
     void nil(boolean resp3) {

@@ -1,6 +1,7 @@
 package almanac.server.resp;
 
 import almanac.engine.Engine;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Lookups;
 import almanac.server.http.Failures;
@@ -43,6 +44,7 @@ final class Turn {
     final RespMetrics metrics;
 
     private final Lookups lookups;
+    private final AskedTables tables;
     private final Meter meter = new Meter();
     final ReadReplies replies = new ReadReplies(out, meter);
     private final Runnable run = this::run;
@@ -60,7 +62,8 @@ final class Turn {
     Turn(Engine engine, RespMetrics metrics) {
         this.lookups = engine.lookups();
         this.metrics = metrics;
-        this.commands = new ReadCommands(engine, new AskedTables(metrics), replies);
+        this.tables = new AskedTables(metrics);
+        this.commands = new ReadCommands(engine, tables, replies);
     }
 
     void add(RespConnection connection, EventExecutor loop) {
@@ -96,6 +99,11 @@ final class Turn {
         if (!gathered.commands.isEmpty()) {
             gathered.probe(lookups);
             gathered.askShards(lookups);
+            for (Reads.Part part : gathered.parts) {
+                if (part.problem != null && part.problem.code() == ErrorCode.TABLE_NOT_FOUND) {
+                    tables.forget(part.table);
+                }
+            }
             long nowNanos = System.nanoTime();
             for (int command = 0; command < gathered.commands.size(); ) {
                 Read read = gathered.commands.get(command);
@@ -110,7 +118,7 @@ final class Turn {
                     Reads alone = gathered.only(read, lookups, asker.mayRunNow());
                     alone.parts.forEach(part -> lookedAnew.add(new Asked(asker, part.table.name)));
                     asker.runAlone(alone);
-                } else if (gathered.isLikeLast(command) && asker.isKeepingUp()) {
+                } else if (gathered.commands.isRepeat(command) && asker.isKeepingUp()) {
                     command = replies.writeLike(gathered, command, nowNanos - asker.arrivalNanos());
                     asker.emitIfLarge();
                 }
