@@ -45,7 +45,7 @@ for number, variant in enumerate(order):
         count, nanos = count - hops.get(hop, (0, 0))[0], nanos - hops.get(hop, (0, 0))[1]
         figures["hop " + hop], figures["rate " + hop] = nanos / max(1, count) / 1e6, count / (end - start)
     results[variant].append(figures)
-HOPS = "parse inbox read queue draft flight put swap node".split()
+HOPS = "parse inbox read queue draft flight put swap node merge runs".split()
 print("exit", bench.wait(), "| cores: all pointer commit serve store build jit engine | edits/s | p50,p99: hot, others, visible, lookups | rounds/s, ms:", *HOPS)
 for variant in variants:
     each = lambda pattern: [sum(v for k, v in f.items() if re.fullmatch(pattern, k)) for f in results[variant]]

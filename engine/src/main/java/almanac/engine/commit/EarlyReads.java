@@ -6,6 +6,7 @@ import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
@@ -91,7 +92,7 @@ final class EarlyReads {
         if (!(waiting.write().operation() instanceof Operation.EditRows rows)
                 || rows.edits().size() > 1
                 || !table.exists()
-                || (!rows.edits().getFirst().readsRow() && isNewToLargeRuns(table, rows.request()))) {
+                || (!RowEdits.readsEntry(table, rows.edits().getFirst()) && isNewToLargeRuns(table, rows.request()))) {
             return false;
         }
         gathered.add(waiting);
@@ -104,6 +105,10 @@ final class EarlyReads {
 
     boolean isIdle() {
         return reads == 0 && merges == 0;
+    }
+
+    boolean hasEntries() {
+        return !entries.isEmpty();
     }
 
     /** For when no edit waits. */
@@ -215,47 +220,48 @@ final class EarlyReads {
 
     private void read(Table table, List<Waiting> edits) {
         List<Key> requests = new ArrayList<>(edits.size());
-        List<Key> rows = new ArrayList<>();
+        List<Edit> reading = new ArrayList<>();
         for (Waiting waiting : edits) {
             Operation.EditRows operation = (Operation.EditRows) waiting.write().operation();
             requests.add(Key.of(table.hash(), operation.request().key()));
-            if (operation.edits().getFirst().readsRow()) {
-                rows.add(RowEdits.keyOf(table, operation.edits().getFirst()));
+            if (RowEdits.readsEntry(table, operation.edits().getFirst())) {
+                reading.add(operation.edits().getFirst());
             }
         }
-        CompletableFuture<Boolean> rowsRead = rows.isEmpty()
+        CompletableFuture<Boolean> rowsRead = reading.isEmpty()
                 ? CompletableFuture.completedFuture(true)
-                : node.scheduler().spawn(() -> readRows(table, rows));
+                : node.scheduler().spawn(() -> readRows(table, reading));
         readLarge(node.layers(), table.snapshot().outcomes(), requests, outcomes);
         node.await(rowsRead);
     }
 
-    private boolean readRows(Table table, List<Key> all) {
+    private boolean readRows(Table table, List<Edit> all) {
         try (Charge charge = budget.open(name.tenant())) {
             return new Portions(node.layers(), charge)
-                    .next(all.size(), (layers, count) -> {
-                        List<Key> keys = all.subList(0, count);
-                        var inFile = node.scheduler()
-                                .spawn(() -> node.fileRows()
-                                        .find(
-                                                layers,
-                                                new FileRows.Source(
-                                                        name,
-                                                        table.snapshot().seed(),
-                                                        table.base().file(),
-                                                        false),
-                                                keys,
-                                                Lane.PROMPT));
-                        readLarge(layers, table.snapshot().edits(), keys, entries);
-                        Map<Key, byte[]> found = node.await(inFile);
-                        for (Key key : keys) {
-                            byte[] row = found.get(key);
-                            keep(fileRows, key, new InFile(table.snapshot().base(), row), row == null ? 0 : row.length);
-                        }
-                        return true;
-                    })
+                    .next(all.size(), (layers, count) -> readRows(layers, table, all.subList(0, count)))
                     .rows();
         }
+    }
+
+    private boolean readRows(LayerReader layers, Table table, List<Edit> edits) {
+        List<Key> keys = new ArrayList<>(edits.size());
+        List<Key> filed = new ArrayList<>(edits.size());
+        for (Edit edit : edits) {
+            keys.add(RowEdits.keyOf(table, edit));
+            if (edit.readsRow()) {
+                filed.add(keys.getLast());
+            }
+        }
+        var source =
+                new FileRows.Source(name, table.snapshot().seed(), table.base().file(), /* mayOpen= */ false);
+        var inFile = node.scheduler().spawn(() -> node.fileRows().find(layers, source, filed, Lane.PROMPT));
+        readLarge(layers, table.snapshot().edits(), keys, entries);
+        Map<Key, byte[]> found = node.await(inFile);
+        for (Key key : filed) {
+            byte[] row = found.get(key);
+            keep(fileRows, key, new InFile(table.snapshot().base(), row), row == null ? 0 : row.length);
+        }
+        return true;
     }
 
     private void readLarge(LayerReader layers, List<Run> runs, List<Key> keys, Map<Key, InRuns> into) {

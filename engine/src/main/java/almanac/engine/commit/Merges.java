@@ -78,6 +78,7 @@ final class Merges {
     void startDue(Table table, CompletableFuture<Long> generation) {
         Snapshot snapshot = table.snapshot();
         for (List<Run> runs : List.of(snapshot.edits(), snapshot.outcomes())) {
+            startOlderIfDue(runs, generation);
             List<Run> inputs = Tiers.due(free(runs), Long.MAX_VALUE);
             if (!inputs.isEmpty() && (runs.size() > MAX_RUNS || !dueInline(runs).equals(inputs))) {
                 start(inputs, generation);
@@ -88,6 +89,16 @@ final class Merges {
         startIfDue(file.differences(), DifferenceRoom.of(file, node.sizes()).mergeBytes(), generation);
         startIfDue(table.base().notes(), Long.MAX_VALUE, generation);
         startIfDue(table.lineage().trail().runs(), Long.MAX_VALUE, generation);
+    }
+
+    /** A table at its peak always has some of its newest runs in a merge. The older ones can't wait for a moment without. */
+    private void startOlderIfDue(List<Run> runs, CompletableFuture<Long> generation) {
+        for (int first = 0, end = 0; end < runs.size() && !busy.isEmpty(); end++) {
+            if (busy.contains(runs.get(end))) {
+                startIfDue(runs.subList(first, end), Long.MAX_VALUE, generation);
+                first = end + 1;
+            }
+        }
     }
 
     private void startIfDue(List<Run> runs, long maxBytes, CompletableFuture<Long> generation) {

@@ -152,10 +152,13 @@ final class RowEdits {
         for (Operation.EditRows rows : requests) {
             idempotencyKeys.add(draft.keyOf(rows.request()));
         }
-        // The rows are read meanwhile, since each may take round trips to the store.
-        CompletableFuture<Integer> read = all.stream().anyMatch(this::readsEntry)
+        // The rows are read meanwhile, since each may take round trips to the store. Those that were read early take
+        // none,
+        // and a draft that waited even for another task would miss the pack that has called it.
+        boolean reads = all.stream().anyMatch(this::readsEntry);
+        CompletableFuture<Integer> read = reads && !earlyReads.hasEntries()
                 ? node.scheduler().spawn(() -> readFrom(0))
-                : CompletableFuture.completedFuture(all.size());
+                : CompletableFuture.completedFuture(reads ? readFrom(0) : all.size());
         draft.know(earlyReads.outcomes(node.layers(), table, idempotencyKeys));
         readUpTo = node.await(read);
     }
@@ -194,13 +197,14 @@ final class RowEdits {
      * Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count. An undo may bring
      * back those of an earlier base.
      */
-    private boolean readsEntry(Edit edit) {
+    static boolean readsEntry(Table table, Edit edit) {
         boolean mayCount =
                 !table.base().notes().isEmpty() || !table.base().past().isEmpty();
-        return edit.readsRow()
-                || edit.unchangedSince() != null
-                || (edit.op() == Edit.Op.DELETE && mayCount)
-                || mayExpireByDefault(edit);
+        return edit.readsRow() || edit.unchangedSince() != null || (edit.op() == Edit.Op.DELETE && mayCount);
+    }
+
+    private boolean readsEntry(Edit edit) {
+        return readsEntry(table, edit) || mayExpireByDefault(edit);
     }
 
     private boolean mayExpireByDefault(Edit edit) {

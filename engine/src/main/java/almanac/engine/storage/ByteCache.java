@@ -38,13 +38,16 @@ final class ByteCache {
     private final LongSupplier clockMillis;
     private long bytes;
 
+    /** As of the last {@link #get}. */
+    private long nowMillis;
+
     ByteCache(long capacityBytes, LongSupplier clockMillis) {
         this.clockMillis = clockMillis;
         this.capacityBytes = capacityBytes;
     }
 
     CompletableFuture<byte[]> get(Object key, int length, Supplier<CompletableFuture<byte[]>> load) {
-        long nowMillis = clockMillis.getAsLong();
+        nowMillis = clockMillis.getAsLong();
         Read read = reads.get(key);
         if (read != null && !read.bytes.isCompletedExceptionally()) {
             read.usedAtMillis = nowMillis;
@@ -54,9 +57,7 @@ final class ByteCache {
         CompletableFuture<byte[]> loading = load.get();
         reads.put(key, new Read(loading, length, nowMillis));
         bytes += length + OVERHEAD_BYTES;
-        for (int dropped = 0;
-                bytes > capacityBytes || (dropped < IDLE_DROPS_PER_READ && isEldestIdle(nowMillis));
-                dropped++) {
+        for (int dropped = 0; bytes > capacityBytes || (dropped < IDLE_DROPS_PER_READ && isEldestIdle()); dropped++) {
             remove(reads.firstEntry().getKey());
         }
         return loading;
@@ -68,7 +69,7 @@ final class ByteCache {
         if (read == null || read.bytes.state() != Future.State.SUCCESS) {
             return null;
         }
-        read.usedAtMillis = clockMillis.getAsLong();
+        read.usedAtMillis = nowMillis;
         return read.bytes.resultNow();
     }
 
@@ -88,7 +89,7 @@ final class ByteCache {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private boolean isEldestIdle(long nowMillis) {
+    private boolean isEldestIdle() {
         return !reads.isEmpty() && nowMillis - reads.firstEntry().getValue().usedAtMillis > IDLE_MILLIS;
     }
 }

@@ -74,6 +74,56 @@ class BusyTableTest {
         });
     }
 
+    @Test
+    void olderRunsAreMergedWhileNewerOnesAreInAMerge() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.front = scene.committer();
+            Network.Hold older = mergesOfPuts(scene, "a", 9);
+            Network.Hold newer = mergesOfPuts(scene, "b", 3);
+            assertThat(scene.snapshot().edits()).hasSize(12);
+
+            older.release();
+            scene.cluster.within(
+                    1000, "nine runs are one", () -> scene.snapshot().edits().size() == 4);
+            newer.release();
+            assertThat(scene.rows()).hasSize(32);
+        });
+    }
+
+    @Test
+    void editsOfEveryKindThatOverlapMergesFollowTheModel() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            // With an earlier file, a deletion too reads its key's entry.
+            scene.replace("", file(20, "2"));
+            scene.front = scene.committer();
+            List<CompletableFuture<Long>> edits = new ArrayList<>();
+            for (int round = 0; round < 100; round++) {
+                edits.add(scene.start(scene.edit(TABLE, Edit.Op.PATCH, "k" + round % 10, "a=p" + round)));
+                edits.add(scene.start(scene.edit(TABLE, Edit.Op.DELETE, "k" + (10 + round % 10))));
+                edits.add(scene.start(scene.edit(TABLE, Edit.Op.PUT, "new" + round % 7, "a=" + round)));
+                scene.outside.sleep(5);
+            }
+            edits.forEach(scene.outside::await);
+            assertThat(scene.rows())
+                    .hasSize(17)
+                    .filteredOn(row -> row.contains(",p"))
+                    .hasSize(10);
+        });
+    }
+
+    private static Network.Hold mergesOfPuts(Scene scene, String prefix, int puts) {
+        Network.Hold merges = scene.network.holdRequests(starting("Write"));
+        for (int put = 0; put < puts; put++) {
+            // So long that their authors leave the runs of nearly one size.
+            scene.put(prefix + put, "a=" + "1".repeat(300));
+            scene.outside.sleep(100);
+        }
+        merges.stop();
+        return merges;
+    }
+
     /** Edits go straight to the committer from here on, so the only writes on the network are a builder's. */
     private static Network.Hold editUntilMergesAreHeld(Scene scene, List<Ask> edits) {
         scene.replace("", file(20, "1"));
