@@ -63,9 +63,8 @@ final class Faults {
     /** A large upload waits with most of its file sent. Its rest goes after the fault, or sometimes during it. */
     private void inMidStream(Kind kind, List<Node> victims) throws IOException, InterruptedException {
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
-        // Only a file that is stored whole is spread as it arrives, and only one like the last makes a builder read
-        // that.
-        boolean alike = scene.random().nextInt(4) < (kind == Kind.STREAM_DAMAGE_BUILDER ? 3 : 1);
+        // A file that is stored whole is spread as it arrives, and one like the last is compared at the copies.
+        boolean alike = scene.random().nextInt(4) < (kind == Kind.STREAM_DAMAGE_BUILDER ? 3 : 2);
         try {
             scene.workload().holdUpload(alike, goOn);
             scene.sleep(0, 1500);

@@ -132,7 +132,12 @@ final class Replacement {
             }
             return;
         }
-        report.saw(sent.merges() ? "merges" : "replaces with their changes counted");
+        report.saw(
+                sent.merges()
+                        ? "merges"
+                        : sent.night() > 0
+                                ? "nightly files stored as a difference"
+                                : "replaces with their changes counted");
         DataFile previous = model.file(merge.before());
         DataFile next = merge.file();
         Map<String, Long> expected = changes(

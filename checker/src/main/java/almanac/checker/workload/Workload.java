@@ -38,8 +38,10 @@ import java.util.stream.IntStream;
 public final class Workload implements AutoCloseable {
     private static final long LATE_LANDING_MICROS = 15_000_000;
 
-    /** Seldom, since the next file is then stored whole, and not as a difference. */
     private static final int RESHARD_MILLIS = 60_000;
+
+    /** The next file is then stored whole. By the clock, that would be nearly every file on a slow machine. */
+    private static final int NIGHTS_PER_RESHARD = 12;
 
     private static final Duration HOLD_PATIENCE = Duration.ofMinutes(1);
 
@@ -170,10 +172,7 @@ public final class Workload implements AutoCloseable {
             every(Math.ceilDiv(profile.editMillis(), editFactor), 24, editor::edit);
             every(5 * profile.editMillis(), 1, editor::editOrClear);
             if (profile.equals(Profile.NIGHTLY)) {
-                every(
-                        profile.uploadMillis(),
-                        1,
-                        random -> inNightlyTurn(() -> table.uploader().change(random)));
+                every(profile.uploadMillis(), 1, random -> inNightlyTurn(() -> passNight(table, random)));
             } else {
                 every(profile.uploadMillis(), 2, table.uploader()::change);
             }
@@ -185,13 +184,20 @@ public final class Workload implements AutoCloseable {
             every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
             every(500, 2, random -> reader.info(random, Step.READ));
             every(2000, 1, random -> Tokens.use(table.session(), random, revokedToken, new Request.Revoked(0)));
-            if (profile.stages()) {
+            if (profile.stages() && !profile.equals(Profile.NIGHTLY)) {
                 every(RESHARD_MILLIS, 1, random -> setShards(table.session(), random, 1 << random.nextInt(5)));
             }
             if (profile.moves()) {
                 every(3000, 1, random -> setCopies(table.session(), random));
             }
         }
+    }
+
+    private void passNight(Clients table, RandomGenerator random) {
+        if (random.nextInt(NIGHTS_PER_RESHARD) == 0) {
+            setShards(table.session(), random, 1 << random.nextInt(5));
+        }
+        table.uploader().change(random);
     }
 
     /** Waits for the next moment at which a large upload is being staged or committed. */
