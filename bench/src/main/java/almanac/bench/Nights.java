@@ -4,20 +4,27 @@ package almanac.bench;
  * The hot table's files when each is much like the last: file 0, and one for each of {@code count} nights. A file has a
  * fixed number of slots, and each slot takes its turn to change once in {@code 1 / changed} nights. Nine in ten slots then
  * get new values. The tenth loses its row for good, and gains one with a new key.
+ *
+ * @param fleeting whether those of the first night gain one every night instead, so that each night removes what the last added
  */
-record Nights(double changed, boolean shuffled, int count) {
+record Nights(double changed, boolean shuffled, int count, boolean fleeting) {
     static final int MOST = 1000;
 
     private static final int SLOTS_PER_CHURN = 10;
 
+    Nights(double changed, boolean shuffled, int count) {
+        this(changed, shuffled, count, false);
+    }
+
     /** How often the slot has changed by that night. */
     int changes(long seed, int slot, int night) {
-        return (int) ((Dataset.mix(~seed ^ slot) >>> 11) * 0x1p-53 + night * changed);
+        double turn = (Dataset.mix(~seed ^ slot) >>> 11) * 0x1p-53;
+        return fleeting && churns(slot) ? night * (int) (turn + changed) : (int) (turn + night * changed);
     }
 
     /** No slot changes more often. */
     int mostChanges() {
-        return (int) Math.ceil(count * changed);
+        return fleeting ? count : (int) Math.ceil(count * changed);
     }
 
     long keyLimit(int rows) {
