@@ -7,6 +7,7 @@ import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.protocol.Upload;
+import almanac.engine.rebase.ReadAhead;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Rebaser;
 import almanac.engine.rebase.Replacement;
@@ -23,14 +24,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Meets a table's many standing edits while a file is still arriving. Once that looks like the previous file, the first
  * round is rehearsed with the previous one, so that only the keys that differ are left to meet after the last byte.
- * Without a rehearsal the rebase is slower, and no different. Tasks only.
+ * For any other file there is a {@link ReadAhead}. Without either the rebase is slower, and no different. Tasks only.
  */
 public final class HeadStart implements AutoCloseable {
     /** Up to so many slices of edits take less time to meet than a second round. */
     private static final int FEW_SLICES = 2;
 
-    /** With fewer, the rest of a file may arrive before a round has ended. */
-    private static final long PRACTISED_FROM_ROWS = 10_000_000;
+    /** Makes about eight million rows a large file. With fewer, the rest may arrive before a round has ended. */
+    private static final int KEYED_BYTES_PER_ROW = 4;
+
+    /** A slow file practises again, on the edits that race it, whenever it has taken this and twice as long. */
+    private static final long PRACTICE_PAUSE_MILLIS = 10_000;
 
     private final Node node;
     private final Upload upload;
@@ -39,7 +43,9 @@ public final class HeadStart implements AutoCloseable {
     private @Nullable Rebaser rehearsing;
     private CompletableFuture<Boolean> rehearsed = CompletableFuture.completedFuture(false);
     private Rebaser.@Nullable Rehearsal rehearsal;
+    private @Nullable ReadAhead readAhead;
     private long beganMillis;
+    private long nextPracticeMillis = Long.MAX_VALUE;
 
     public HeadStart(Node node, Upload upload, Staging staging) {
         this.node = node;
@@ -53,30 +59,41 @@ public final class HeadStart implements AutoCloseable {
 
     /** Another chunk of the file has come, which makes so many rows. */
     public void carryOn(boolean isComparing, long rows) {
-        if (!mayBegin || !(isComparing || rows >= PRACTISED_FROM_ROWS)) {
+        if (node.nowMillis() >= nextPracticeMillis) {
+            practise(node.table(upload.table()));
+        }
+        boolean isLarge = rows >= node.sizes().keyedBytes() / KEYED_BYTES_PER_ROW;
+        if (!mayBegin || !(isComparing || isLarge)) {
             return;
         }
         Table table = node.table(upload.table());
         boolean areMany = Run.bytes(table.snapshot().edits())
                 > (long) FEW_SLICES * node.sizes().sliceBytes();
         boolean rehearses = areMany && isComparing;
-        if (!rehearses && rows < PRACTISED_FROM_ROWS) {
+        if (!rehearses && !isLarge) {
             return;
         }
         mayBegin = false;
-        ObjectWriter objects = ObjectWriter.atRandom(node, upload.id())
-                .labelled(new Label(upload.table(), node.catalog().revision()));
+        beganMillis = node.nowMillis();
         if (rehearses) {
-            rehearse(table, objects);
-        } else {
-            practise(table, objects);
+            rehearse(table, writer());
+            return;
         }
+        practise(table);
+        if (areMany) {
+            readAhead = new ReadAhead(node, upload.table(), table);
+            readAhead.start(nothing(table));
+        }
+    }
+
+    private ObjectWriter writer() {
+        return ObjectWriter.atRandom(node, upload.id())
+                .labelled(new Label(upload.table(), node.catalog().revision()));
     }
 
     private void rehearse(Table table, ObjectWriter objects) {
         Rebaser rebaser = new Rebaser(node, upload.table(), sameAs(table).unchanged(), () -> objects);
         rehearsing = rebaser;
-        beganMillis = node.nowMillis();
         rehearsed = node.scheduler()
                 .spawn(() -> Tasks.attempt("rehearse a rebase", () -> {
                     rehearsal = rebaser.rehearse(table, nothing(table));
@@ -85,10 +102,13 @@ public final class HeadStart implements AutoCloseable {
     }
 
     /** Nothing uses its result. A round takes several times as long while its code is cold, here and on the copies. */
-    private void practise(Table table, ObjectWriter objects) {
+    private void practise(Table table) {
+        nextPracticeMillis = 2 * node.nowMillis() - beganMillis + PRACTICE_PAUSE_MILLIS;
+        stopRound();
         if (table.base().file().rows() == 0 || node.fileRows().mayBeUnopened(upload.table())) {
             return;
         }
+        ObjectWriter objects = writer();
         Rebaser rebaser = new Rebaser(node, upload.table(), sameAs(table), () -> objects);
         rehearsing = rebaser;
         node.scheduler()
@@ -105,7 +125,9 @@ public final class HeadStart implements AutoCloseable {
     public Rebased before(Table table, Replacement replacement, Supplier<ObjectWriter> objects) {
         if (replacement.changes() == null) {
             close();
-            return nothing(table);
+            return readAhead == null
+                    ? nothing(table)
+                    : readAhead.firstRound(table, replacement, objects, nothing(table));
         }
         node.await(rehearsed);
         Rebased nothing = nothing(table);
@@ -129,6 +151,14 @@ public final class HeadStart implements AutoCloseable {
     @Override
     public void close() {
         mayBegin = false;
+        nextPracticeMillis = Long.MAX_VALUE;
+        if (readAhead != null) {
+            readAhead.stop();
+        }
+        stopRound();
+    }
+
+    private void stopRound() {
         if (rehearsing != null) {
             rehearsing.stop();
         }

@@ -1,10 +1,12 @@
 package almanac.engine.rebase;
 
+import almanac.format.bytes.Span;
 import almanac.format.cells.Rows;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rule.RebaseRule;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class Batch {
             Values old,
             Values fresh) {}
 
+    private static final int ONE_IN = 32;
+
     final KeyBatch keys;
     final ValueAt entry = new ValueAt();
     final ValueAt earlier = new ValueAt();
@@ -36,6 +40,9 @@ final class Batch {
     final ValueAt restoredNotes = new ValueAt();
     final ValueAt old = new ValueAt();
     final ValueAt fresh = new ValueAt();
+
+    /** The previous rows of its first keys, if they were read ahead. */
+    final @Nullable Rows firstOldRows;
 
     private final Found found;
     /** Then a key that the upload's own files lack has the previous file's row. */
@@ -47,10 +54,41 @@ final class Batch {
     private int to;
     private int index = -1;
 
-    Batch(KeyBatch keys, Found found, boolean isDifference) {
+    Batch(KeyBatch keys, Found found, boolean isDifference, @Nullable Rows firstOldRows) {
+        this.firstOldRows = firstOldRows;
         this.keys = keys;
         this.found = found;
         this.isDifference = isDifference;
+    }
+
+    /** What a first round needs of a slice whatever the file, with the previous rows of as many of its first keys as were read. */
+    record Early(
+            KeyBatch keys,
+            Values entries,
+            Values notes,
+            Values old,
+            @Nullable Rows oldRows) {
+        long heapBytes() {
+            return keys.heapBytes()
+                    + entries.heapBytes()
+                    + notes.heapBytes()
+                    + old.heapBytes()
+                    + (oldRows == null ? 0 : oldRows.bytes().length + (long) Long.BYTES * oldRows.count());
+        }
+    }
+
+    Early early(@Nullable Rows ofOld) {
+        return new Early(keys, found.entries(), found.notes(), found.old(), ofOld);
+    }
+
+    /** Gives most of the ready keys another key's new row, and a few none, so that a practice takes the rule's usual branches. */
+    void mixFreshRows() {
+        if (freshRows != null) {
+            long[] own = freshRows.spans();
+            long[] mixed = new long[own.length];
+            Arrays.setAll(mixed, key -> key % ONE_IN == 0 ? Span.ABSENT : own[key % ONE_IN == 1 ? key : key - 1]);
+            freshRows = new Rows(freshRows.bytes(), mixed);
+        }
     }
 
     /** Makes the next keys ready. A file without row files has no rows here. */

@@ -78,6 +78,25 @@ final class Batches {
         return batch(slice, entries, seen, find(replacement.file().layers(), slice, entries.keys(), meter), meter);
     }
 
+    /** The part of {@link #ofEdits} for a first round that doesn't depend on the upload. */
+    Batch.Early early(List<Layer> edits, Slice slice) {
+        Batch batch = ofEdits(edits, 0, List.of(), slice, limitOfSlice());
+        int count = Math.min(keysAtOnce, batch.keys.count());
+        return batch.early(
+                count == 0
+                        ? null
+                        : rows(FileRows.Source.of(name, table), batch.keys.keys(0, count))
+                                .orElse(null));
+    }
+
+    /** The rest of it, for an upload that brings no edits of its own. */
+    Batch ofEarly(Batch.Early early, Slice slice, IntConsumer meter) {
+        Values fresh = node.await(find(replacement.file().layers(), slice, early.keys(), meter));
+        Values none = new Values();
+        Batch.Found found = new Batch.Found(early.entries(), none, early.notes(), none, none, early.old(), fresh);
+        return new Batch(early.keys(), found, replacement.changes() != null, early.oldRows());
+    }
+
     /**
      * The same, for only those keys that have a changed or a removed row in {@code named}. One of the two stacks is walked,
      * and the slice lies within one file of each of its layers.
@@ -143,9 +162,12 @@ final class Batches {
         FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
         boolean wantsMore = true;
         while (wantsMore && batch.ready() < batch.keys.count()) {
-            int asked = Math.min(keysAtOnce, batch.keys.count() - batch.ready());
+            Rows known = batch.ready() == 0 ? batch.firstOldRows : null;
+            int asked = Math.min(keysAtOnce, known != null ? known.count() : batch.keys.count() - batch.ready());
             Keys keys = batch.keys.keys(batch.ready(), batch.ready() + asked);
-            CompletableFuture<Optional<Rows>> reading = node.scheduler().spawn(() -> rows(old, keys));
+            CompletableFuture<Optional<Rows>> reading = known != null
+                    ? CompletableFuture.completedFuture(Optional.of(known))
+                    : node.scheduler().spawn(() -> rows(old, keys));
             Optional<Rows> freshRows;
             try {
                 freshRows = rows(fresh, keys);
@@ -184,7 +206,7 @@ final class Batches {
                 node.await(restoredNotes),
                 node.await(old),
                 node.await(fresh));
-        return new Batch(keys, found, replacement.changes() != null);
+        return new Batch(keys, found, replacement.changes() != null, null);
     }
 
     /** See {@link Overlaid#revived}. */

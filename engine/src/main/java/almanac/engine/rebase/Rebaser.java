@@ -25,7 +25,11 @@ import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +73,9 @@ public final class Rebaser {
     private long holdsUntilMillis = Long.MAX_VALUE;
     private boolean isStopped;
     private boolean isPractice;
+
+    /** The holders that have read partitions ahead. */
+    private Map<Slice, String> readBy = Map.of();
 
     /** A builder's, which saves its output a partition at a time. */
     public Rebaser(Node node, TableName name, Replacement replacement, Supplier<ObjectWriter> objects) {
@@ -120,6 +127,12 @@ public final class Rebaser {
     public void practise(Table table, Rebased nothing) {
         isPractice = true;
         round(table, nothing);
+    }
+
+    /** A first round that leaves each of these partitions to its holder. */
+    Rebased firstRoundAt(Map<Slice, String> hosts, Table table, Rebased nothing) {
+        readBy = hosts;
+        return round(table, nothing);
     }
 
     /** The rehearsal as of a table that merges may have changed since. */
@@ -185,7 +198,7 @@ public final class Rebaser {
                 planned,
                 runs,
                 merged == null ? null : List.of(merged.named()),
-                Round.Mode.MEET,
+                isPractice ? Round.Mode.PRACTISE : Round.Mode.MEET,
                 0));
     }
 
@@ -296,6 +309,7 @@ public final class Rebaser {
         /** Each holder, once for each more partition that it can take. */
         final Deque<String> hosts = new ArrayDeque<>();
 
+        final Set<String> failed = new HashSet<>();
         Rebased.Counts counts = Rebased.Counts.ZERO;
         long unsettled;
         long storedBelow;
@@ -364,37 +378,53 @@ public final class Rebaser {
         }
 
         /** Takes one that has the partition's rows, if such a one is free. */
-        private @Nullable String hostFor(int partition) {
+        private String hostFor(int partition) {
             int shard = StripeSet.shardOf(new Slice(partitionBits, partition).firstHash(), shards);
             List<String> nearest = node.holders().sharding(name, shards).holdersOf(shard);
-            String host = hosts.stream().filter(nearest::contains).findFirst().orElse(hosts.peek());
+            String host = hosts.stream().filter(nearest::contains).findFirst().orElse(hosts.element());
             hosts.remove(host);
             return host;
+        }
+
+        /** Null if that holder fails. */
+        private Round.@Nullable Met meetAt(String host, int partition) {
+            try {
+                Round.Met met = node.members()
+                        .call(
+                                host,
+                                RebaseHost.Meet.of(name, round.storingBelow(storedBelow), partition),
+                                objects == null ? PROMPT_HOST_MILLIS : HOST_MILLIS);
+                hostedKeys += met.keys();
+                return met;
+            } catch (AlmanacException e) {
+                // If the edits give cause for a refusal, this node finds it too.
+                LOG.debug("{} did not take part in a rebase of {}: {}", host, name, e.getMessage());
+                hosts.removeIf(host::equals);
+                failed.add(host);
+                return null;
+            }
         }
 
         private Round.Met meet(int partition) {
             if (isStopped || (isPractice && keys >= PRACTISED_KEYS)) {
                 throw ErrorCode.UNAVAILABLE.because("The upload no longer needs this round.");
             }
-            for (String host = hostFor(partition); host != null; host = hostFor(partition)) {
-                try {
-                    Round.Met met = node.members()
-                            .call(
-                                    host,
-                                    RebaseHost.Meet.of(name, round.storingBelow(storedBelow), partition),
-                                    objects == null ? PROMPT_HOST_MILLIS : HOST_MILLIS);
+            String reader = readBy.get(new Slice(partitionBits, partition));
+            Round.Met hosted = reader == null || failed.contains(reader) ? null : meetAt(reader, partition);
+            while (hosted == null && !hosts.isEmpty()) {
+                String host = hostFor(partition);
+                hosted = meetAt(host, partition);
+                if (hosted != null) {
                     hosts.add(host);
-                    hostedKeys += met.keys();
-                    return met;
-                } catch (AlmanacException e) {
-                    // If the edits give cause for a refusal, this node finds it too.
-                    LOG.debug("{} did not take part in a rebase of {}: {}", host, name, e.getMessage());
-                    hosts.removeIf(host::equals);
                 }
+            }
+            if (hosted != null) {
+                return hosted;
             }
             long mostBytes =
                     objects == null || round.isFinest(node.sizes()) ? packBytes : round.partitionBytes(node.sizes());
-            return here.with(() -> round.storingBelow(storedBelow).meet(node, batches, partition, mostBytes));
+            return here.with(
+                    () -> round.storingBelow(storedBelow).meet(node, batches, partition, mostBytes, new HashMap<>()));
         }
     }
 }

@@ -2,6 +2,7 @@ package almanac.engine.rebase;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.admit.Charge;
 import almanac.engine.cluster.Weighed;
 import almanac.engine.core.Settings;
 import almanac.engine.node.Node;
@@ -14,7 +15,9 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ record Round(
         int leastBits) {
     public enum Mode {
         MEET,
+        /** As {@code MEET}, with made-up rows. Nothing uses its result. */
+        PRACTISE,
         /** A rehearsal has met the same edits. All of them count, whatever their versions. */
         CORRECT,
         /** Takes out of the counts what the rounds so far made of some keys. It writes nothing. */
@@ -139,8 +144,10 @@ record Round(
      * Throws {@link TooWideException} once it has more than {@code mostBytes} to write. A slice that has too much to read is
      * halved, since a later round may be the committer's last. A first round throws then too, and is left to a builder that
      * shares it out more finely. Tasks only.
+     *
+     * @param early what {@link #readAhead} has left of the partition, if anything. It is used up
      */
-    Met meet(Node node, Batches batches, int index, long mostBytes) {
+    Met meet(Node node, Batches batches, int index, long mostBytes, Map<Slice, Batch.Early> early) {
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
         Meetings meetings = new Meetings(table, replacement, soFar, listing, mode);
@@ -149,7 +156,9 @@ record Round(
         for (Slice slice = slices.poll(); slice != null; slice = slices.poll()) {
             Batch batch;
             try {
-                batch = read(batches, slice, slice.bits() < finestBits() ? Batches.limitOfSlice() : _ -> {});
+                IntConsumer meter = slice.bits() < finestBits() ? Batches.limitOfSlice() : _ -> {};
+                Batch.Early known = early.remove(slice);
+                batch = known != null ? batches.ofEarly(known, slice, meter) : read(batches, slice, meter);
             } catch (TooWideException e) {
                 if (soFar.rounds() == 0) {
                     throw e;
@@ -158,7 +167,12 @@ record Round(
                 continue;
             }
             keys += batch.keys.count();
-            batches.feed(batch, ready -> meetings.hold(ready) <= mostBytes);
+            batches.feed(batch, ready -> {
+                if (mode == Mode.PRACTISE) {
+                    ready.mixFreshRows();
+                }
+                return meetings.hold(ready) <= mostBytes;
+            });
             if (meetings.bytes() > mostBytes) {
                 throw new TooWideException();
             }
@@ -174,6 +188,30 @@ record Round(
                 allKeys,
                 listing.storedBelow,
                 meetings.rule.holdsUntilMillis()));
+    }
+
+    /** Whether it meets all the table's edits for the first time, and no others. */
+    boolean isPlainFirst() {
+        return mode == Mode.MEET
+                && named == null
+                && soFar.through() == 0
+                && soFar.seen().isEmpty()
+                && replacement.carried().isEmpty()
+                && replacement.notes().isEmpty()
+                && replacement.overlaid().revived().isEmpty();
+    }
+
+    /** What any {@link #isPlainFirst} round on its table needs of a partition, as far as a charge takes it. Tasks only. */
+    Map<Slice, Batch.Early> readAhead(Settings.Sizes sizes, Batches batches, int index, Charge charge) {
+        Map<Slice, Batch.Early> early = new HashMap<>();
+        for (Slice slice : new Slice(partitionBits(sizes), index).split(sliceBits(sizes))) {
+            Batch.Early batch = batches.early(Run.layers(runs), slice);
+            if (charge.bytes() > sizes.runFileBytes() || !charge.tryAdd(batch.heapBytes())) {
+                break;
+            }
+            early.put(slice, batch);
+        }
+        return early;
     }
 
     /** The keyed files that it may read, but for the notes, which no copy has. */

@@ -71,11 +71,15 @@ public final class SliceReader {
         List<Supplier<byte[]>> records = reads.stream().map(scheduler::await).toList();
         long rows = stack.stream().mapToLong(layer -> layer.files().rows()).sum() >> slice.bits();
         return compute(() -> {
-            Walked walked = new Walked(new KeyBatch((int) (rows + rows / 16)), new Values());
             List<Fragment> fragments = IntStream.range(0, stack.size())
                     .mapToObj(layer -> new Fragment(
                             stack.get(layer).kind(), records.get(layer).get()))
                     .toList();
+            int keys = (int) (rows + rows / 16);
+            long bytes = fragments.stream()
+                    .mapToLong(fragment -> fragment.bytes().length)
+                    .sum();
+            Walked walked = new Walked(new KeyBatch(keys), new Values(keys, (int) Math.min(bytes * 2 / 3, sliceBytes)));
             for (MergeCursor at = new MergeCursor(fragments, hash, slice); at.next(); ) {
                 if (test.test(at)) {
                     at.copyTo(walked.keys(), walked.values());

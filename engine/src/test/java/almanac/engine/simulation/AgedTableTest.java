@@ -7,6 +7,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
+import almanac.engine.core.Role;
 import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Outcome;
@@ -285,6 +286,37 @@ class AgedTableTest {
 
             // The sample reads the first file of each layer.
             assertThat(read.containsAll(reads)).isEqualTo(!holdersAnswer);
+            aged.checkListings(result);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void holdersReadTheNotesWhileAWholeFileArrivesAndAgainIfTheyHaveRestarted(boolean restart) {
+        Scene.aged(scene -> {
+            Aged aged = new Aged(scene, 1);
+            aged.editAtRandom(400);
+            aged.changeAll("1");
+            aged.upload("", () -> {});
+            List<String> notes = aged.table().base().notes().stream()
+                    .flatMap(run -> run.files().stream())
+                    .filter(file -> file.address() instanceof Address.Stored)
+                    .map(file -> "get " + ObjectNames.of((Address.Stored) file.address()))
+                    .toList();
+            aged.changeAll("2");
+            List<Network.Message> late = new ArrayList<>();
+
+            UploadResult result = aged.upload("", () -> {
+                for (Machine holder : restart ? scene.cluster.with(Role.SERVE) : List.<Machine>of()) {
+                    holder.crash();
+                    holder.start();
+                }
+                scene.outside.sleep(5000);
+                scene.network.watch(late::add);
+            });
+
+            assertThat(late.stream().anyMatch(read -> read.from().startsWith("serve") && notes.contains(read.what())))
+                    .isEqualTo(restart);
             aged.checkListings(result);
         });
     }

@@ -29,6 +29,10 @@ public final class KeyBatch {
         return count;
     }
 
+    public long heapBytes() {
+        return array().length + (long) (Integer.BYTES + Long.BYTES) * ends.length;
+    }
+
     public long hash(int index) {
         return hashes[index];
     }

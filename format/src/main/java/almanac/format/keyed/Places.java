@@ -1,6 +1,7 @@
 package almanac.format.keyed;
 
 import almanac.format.bytes.Span;
+import almanac.format.bytes.Words;
 import java.util.Arrays;
 
 /** An {@link Entry} that is read where it is stored: see {@link EntryBytes}. It is used again for key after key. */
@@ -68,9 +69,6 @@ public final class Places {
         if (length != Span.length(rightSpan)) {
             return false;
         }
-        int leftStart = Span.start(leftSpan);
-        int rightStart = Span.start(rightSpan);
-        return length <= 0
-                || Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+        return length <= 0 || Words.areEqual(left, Span.start(leftSpan), right, Span.start(rightSpan), length);
     }
 }

@@ -12,12 +12,27 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
     private static final Layer.Kind[] KINDS = Layer.Kind.values();
 
-    private final Encoder bytes = new Encoder();
+    private final Encoder bytes;
 
     /** One more than the kind's number, or 0. Like the spans, it grows only as far as there are values. */
-    private byte[] kinds = new byte[0];
+    private byte[] kinds;
 
-    private long[] spans = new long[0];
+    private long[] spans;
+
+    public Values() {
+        this(0, 0);
+    }
+
+    /** With room for values of the first so many keys, and so many bytes of them. */
+    public Values(int expectedKeys, int expectedBytes) {
+        bytes = new Encoder(expectedBytes);
+        kinds = new byte[expectedKeys];
+        spans = new long[expectedKeys];
+    }
+
+    public long heapBytes() {
+        return bytes.array().length + (1L + Long.BYTES) * spans.length;
+    }
 
     public boolean has(int index) {
         return index < kinds.length && kinds[index] != 0;

@@ -98,7 +98,7 @@ public final class Notes {
         }
 
         /** The place has the value at that span, and the last file has it too if {@code agrees}. */
-        Note presume(Presumptions presumed, int place, long itsVersion, boolean agrees, byte[] array, long span) {
+        Note presume(Presumed presumed, int place, long itsVersion, boolean agrees, byte[] array, long span) {
             version = itsVersion;
             agreedMillis = agrees && span != Span.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
             clash = !agrees && itsVersion <= presumed.clashesThrough(place);
@@ -149,7 +149,8 @@ public final class Notes {
     }
 
     /** Whether a place of the entry is in a clash that lasts. {@code file} is the key's row in the last file. */
-    public static boolean showClash(@Nullable Value stored, Presumptions presumed, Entry entry, @Nullable Row file) {
+    public static boolean showClash(@Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file) {
+        Presumed presumed = new Presumed(ofBase);
         Notes known = new Notes(entry.cells().length).read(ValueAt.of(stored));
         for (int place = ROW; place < entry.cells().length; place++) {
             long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];

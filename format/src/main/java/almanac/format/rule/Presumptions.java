@@ -45,19 +45,6 @@ public record Presumptions(List<Agreement> agreements, List<Long> clashesThrough
         return clashesThrough.stream().anyMatch(version -> version > 0);
     }
 
-    long agreedMillis(long version) {
-        for (int index = 0; index < agreements.size(); index++) {
-            if (version <= agreements.get(index).through()) {
-                return agreements.get(index).millis();
-            }
-        }
-        return Notes.NO_AGREEMENT;
-    }
-
-    long clashesThrough(int place) {
-        return place == Notes.ROW || place >= clashesThrough.size() ? 0 : clashesThrough.get(place);
-    }
-
     public void encode(Encoder out) {
         out.list(agreements, (each, to) -> to.number(each.through()).number(each.millis()));
         out.list(clashesThrough, (version, to) -> to.number(version));

@@ -32,8 +32,8 @@ public final class RebaseRule {
 
     private final Schema from;
     private final Terms terms;
-    private final Presumptions presumedBefore;
-    private final Presumptions presumedAfter;
+    private final Presumed presumedBefore;
+    private final Presumed presumedAfter;
     private final Verdicts verdicts;
     private final int[] sources;
 
@@ -76,8 +76,8 @@ public final class RebaseRule {
     public RebaseRule(Schema from, Schema to, Terms terms, Presumptions before, Presumptions after) {
         this.from = from;
         this.terms = terms;
-        presumedBefore = before;
-        presumedAfter = after;
+        presumedBefore = new Presumed(before);
+        presumedAfter = new Presumed(after);
         verdicts = new Verdicts(from, to, terms.base());
         sources = verdicts.sources;
         now = new Places(from.cellCount());
