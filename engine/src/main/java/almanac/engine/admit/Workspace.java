@@ -48,11 +48,16 @@ public final class Workspace {
 
     /** For work that has records in a sorter throughout. It is told how much it may hold beside them. */
     public <T> T sorting(String owner, long recordBytes, LongFunction<T> work) {
-        long sorterBytes = recordBytes * 3 / 2;
+        long sorterBytes = sorterBytes(recordBytes);
         boolean isSmall = PARTITION_COPIES * recordBytes <= leases.smallBytes();
         long wantedBytes = isSmall ? leases.smallBytes() : leases.bytes() / 2;
         long spareBytes = Math.clamp(wantedBytes - sorterBytes, recordBytes / 2, PARTITION_COPIES * recordBytes);
         return with(owner, sorterBytes + spareBytes, () -> work.apply(spareBytes));
+    }
+
+    /** What a sorter takes for so many bytes of records. */
+    public static long sorterBytes(long recordBytes) {
+        return recordBytes * 3 / 2;
     }
 
     /** How many steps of a size fit into what {@link #sorting} has to spare. */

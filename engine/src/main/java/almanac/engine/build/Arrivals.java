@@ -2,6 +2,7 @@ package almanac.engine.build;
 
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Received;
 import almanac.format.bytes.Address;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Schema;
@@ -24,6 +25,7 @@ public final class Arrivals implements AutoCloseable {
     public final HeadStart headStart;
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
     private final List<Runnable> releases = new ArrayList<>();
+    private @Nullable HeldDifference held;
     private long bytes;
     private long textBytes;
     private long lookedMillis = Long.MIN_VALUE / 2;
@@ -78,6 +80,19 @@ public final class Arrivals implements AutoCloseable {
         if (bytesByPart.put(number, part.recordBytes()) == null && part.parsed() != null) {
             textBytes += part.parsed().received().totals().bytes();
         }
+    }
+
+    /** For a file that comes in one request. */
+    public HeldDifference holdDifference(Node node, Outbox outbox, KeyHash hash, long mostBytes) {
+        HeldDifference next = new HeldDifference(node, outbox, hash, mostBytes);
+        releases.add(next::close);
+        held = next;
+        return next;
+    }
+
+    /** Null unless these parts' comparison has left its findings in memory. */
+    public @Nullable HeldDifference heldOf(List<Received> parts) {
+        return held != null && held.isOf(parts) ? held : null;
     }
 
     /** Files that were not saved stay in memory until the upload ends, so later uploads must find that room taken. */

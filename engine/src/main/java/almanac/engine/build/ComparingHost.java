@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
-import almanac.engine.cluster.Call;
-import almanac.engine.cluster.Weighed;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.FileReads;
 import almanac.engine.core.ErrorCode;
-import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.Decoder;
 import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.Stripes;
@@ -21,7 +20,6 @@ import almanac.format.rows.IndexedRows;
 import almanac.format.rows.StripeSet;
 import almanac.format.view.RowMatcher;
 import almanac.format.view.TableView;
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,42 +35,6 @@ public final class ComparingHost {
     private static final int BUDGET_PARTS = 32;
 
     private static final String SHARE = "(comparisons)";
-
-    /**
-     * @param baseVersion the copy's file must be that base's, or have later merges
-     * @param rowSet the id that its row files must have
-     * @param setRows how many rows those have
-     */
-    @JsonTypeName("compare-rows")
-    public record Compare(TableName table, long baseVersion, long rowSet, long setRows, FramePart rows)
-            implements Call<Compared>, Weighed {
-        @Override
-        public Class<Compared> replyType() {
-            return Compared.class;
-        }
-
-        @Override
-        public long bytes() {
-            return rows.rows().length;
-        }
-    }
-
-    /**
-     * As {@link Matched}.
-     *
-     * @param baseVersion of the copy's file
-     * @param fresh the offsets of those rows in the part
-     * @param codec one in which the comparison would have been quicker, or else empty
-     */
-    public record Compared(long baseVersion, int[] fresh, byte[] repeated, int[] strays, int[] replaced, byte[] codec)
-            implements Weighed {
-        @Override
-        public long bytes() {
-            return (long) Integer.BYTES * (fresh.length + strays.length + replaced.length)
-                    + repeated.length
-                    + codec.length;
-        }
-    }
 
     /** What the parts of one upload share. */
     private static final class Shared {
@@ -107,18 +69,25 @@ public final class ComparingHost {
 
     public void start() {
         node.calls()
-                .answer(
-                        Compare.class,
-                        compare -> turns.with(() -> {
-                            Shared shared = sharedBy(compare);
-                            return files.readFrom(
-                                    compare.table(),
-                                    compare.baseVersion(),
-                                    (file, version) -> compare(compare, shared, file, version));
-                        }));
+                .answerAtOnce(
+                        CompareCall.TAG, message -> node.scheduler().spawn(() -> turns.with(() -> answer(message))));
     }
 
-    private Shared sharedBy(Compare compare) {
+    private byte[] answer(Decoder message) {
+        byte[][] reply = {CompareCall.Reply.cannot()};
+        Tasks.attempt("compare rows", () -> {
+            CompareCall call = CompareCall.decode(message);
+            Shared shared = sharedBy(call);
+            reply[0] = files.readFrom(
+                    call.table(),
+                    call.baseVersion(),
+                    (file, version) -> compare(call, FramePart.decode(message), shared, file, version)
+                            .encode());
+        });
+        return reply[0];
+    }
+
+    private Shared sharedBy(CompareCall compare) {
         long rowSet = compare.rowSet();
         Shared shared = byRowSet.get(rowSet);
         if (shared == null) {
@@ -142,16 +111,17 @@ public final class ComparingHost {
         shared.charge.close();
     }
 
-    private static Compared compare(Compare compare, Shared shared, TableView file, long version) {
+    private static CompareCall.Reply compare(
+            CompareCall compare, FramePart part, Shared shared, TableView file, long version) {
         IndexedRows rows = file.rows();
         if (rows == null
                 || rows.set().id() != compare.rowSet()
-                || !rows.stripes().holdsAll(StripeSet.ofShards(compare.rows().filled(), Stripes.COUNT))) {
+                || !rows.stripes().holdsAll(StripeSet.ofShards(part.filled(), Stripes.COUNT))) {
             throw ErrorCode.UNAVAILABLE.because("No copy of " + compare.table() + " has those rows now.");
         }
         MatchedNumbers numbers = new MatchedNumbers();
-        Codec better = RowMatcher.match(file, shared.hiddenOf(rows), compare.rows(), numbers);
-        return new Compared(
+        Codec better = RowMatcher.match(file, shared.hiddenOf(rows), part, numbers);
+        return new CompareCall.Reply(
                 version,
                 numbers.kept(),
                 Repeats.encode(numbers.repeated()),

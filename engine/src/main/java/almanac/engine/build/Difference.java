@@ -8,9 +8,9 @@ import almanac.engine.protocol.Duplicates;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
-import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.RecordSorter;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Run;
@@ -23,7 +23,7 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.view.Overlay;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -53,6 +54,7 @@ final class Difference {
 
     private final Node node;
     private final NumberedFile previous;
+    private final UnnumberedKeys unnumbered;
     private final Repeats repeats;
     private final boolean hasRemovedRepeats;
     private final RoaringBitmap repeated;
@@ -60,7 +62,9 @@ final class Difference {
     private final boolean knowsReplaced;
 
     private final Duplicates duplicates;
-    private final RowSet freshRows;
+    /** Those that are not in the sorter yet. */
+    private final RowSet unsorted;
+
     private final RecordSorter fresh;
     private final long spareBytes;
 
@@ -72,11 +76,19 @@ final class Difference {
 
     private final LongAdder changed = new LongAdder();
 
-    /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. */
-    Difference(Node node, NumberedFile previous, Repeats repeats, Duplicates duplicates, RowSet rows, long spareBytes) {
+    /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. {@code sorted} has all the rows, if it is given. */
+    Difference(
+            Node node,
+            PreviousFile.Open previous,
+            Repeats repeats,
+            Duplicates duplicates,
+            RowSet rows,
+            @Nullable RecordSorter sorted,
+            long spareBytes) {
         this.spareBytes = spareBytes;
         this.node = node;
-        this.previous = previous;
+        this.previous = previous.rows();
+        this.unnumbered = previous.unnumbered();
 
         this.repeats = repeats;
         this.hasRemovedRepeats = repeats.removedByMerges() > 0;
@@ -86,8 +98,8 @@ final class Difference {
         this.kept = replaced != null ? replaced.clone() : new RoaringBitmap();
         changed.add(kept.getLongCardinality());
         this.duplicates = duplicates;
-        this.fresh = sorterFor(rows.recordBytes());
-        this.freshRows = rows;
+        this.fresh = sorted != null ? sorted : sorterFor(node, this.previous.hash(), rows.recordBytes());
+        this.unsorted = sorted != null ? RowSet.EMPTY : rows;
     }
 
     /** About how many bytes of records are new, or else of the previous rows that aren't repeated. */
@@ -101,12 +113,13 @@ final class Difference {
      * @param isCountSure whether the previous file's count tells how many of its rows are gone
      */
     Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
-        RecordSorter gone = sorterFor(bytesOf(previous.file(), previous.file().rows() - shared()) / 2);
+        RecordSorter gone = sorterFor(
+                node, previous.hash(), bytesOf(previous.file(), previous.file().rows() - shared()) / 2);
         // With the replaced rows known, those that are gone can be named while the new ones are sorted.
         CompletableFuture<Long> early = knowsReplaced ? node.scheduler().spawn(() -> findGoneWithNumbers(gone)) : null;
         Run inserts;
         try {
-            SortedRows.addAll(node, freshRows, previous.hash(), duplicates, fresh, spareBytes);
+            SortedRows.addAll(node, unsorted, previous.hash(), duplicates, fresh, spareBytes);
             inserts = runOf(fresh, objects, onSaved, knowsReplaced ? this::sift : this::compare);
         } finally {
             if (early != null) {
@@ -118,9 +131,7 @@ final class Difference {
         long found = early != null ? node.await(early) : isCountSure && lacking == 0 ? 0 : findGoneWithNumbers(gone);
         // Rows without a number are searched only if the count shows that one of them is gone.
         if (!isCountSure || found < lacking) {
-            int bits = Math.max(
-                    fresh.bits(),
-                    Slice.bitsFor(previous.file().layers(), node.sizes().sliceBytes()));
+            int bits = Math.max(fresh.bits(), unnumbered.bits());
             inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone));
         }
         Run deletes = runOf(
@@ -149,9 +160,9 @@ final class Difference {
         return set.isEmpty() ? 0 : (long) ((double) rows / set.rows() * set.recordBytes());
     }
 
-    private RecordSorter sorterFor(long bytes) {
+    static RecordSorter sorterFor(Node node, KeyHash hash, long bytes) {
         return new RecordSorter(
-                previous.hash(),
+                hash,
                 Slice.bitsToSplit(
                         bytes, Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes())));
     }
@@ -185,12 +196,9 @@ final class Difference {
                 }
             }
         }));
-        previous.lookUp(changedAgain, (_, _, number) -> {
-            if (number < 0) {
-                keptWithoutNumber.increment();
-                changed.increment();
-            }
-        });
+        long again = unnumbered.countAmong(changedAgain);
+        keptWithoutNumber.add(again);
+        changed.add(again);
     }
 
     /** For any other rows. It looks each up. */
@@ -304,25 +312,16 @@ final class Difference {
     }
 
     private List<Key> goneWithoutNumber(Slice slice) {
-        List<Key> keys = new ArrayList<>();
-        compute(() -> {
-            Set<Key> sent = new HashSet<>();
-            Slice around = new Slice(fresh.bits(), slice.index() >>> (slice.bits() - fresh.bits()));
-            fresh.visit(around, duplicates::choose, (hash, at) -> sent.add(new Key(hash, at.key())));
-            for (MergeCursor at = MergeCursor.of(previous.layers(), previous.hash(), slice); at.nextRow(); ) {
-                Key key = at.key();
-                if (!sent.contains(key)) {
-                    keys.add(key);
-                }
-            }
-        });
-        List<Key> gone = new ArrayList<>();
-        previous.lookUp(keys, (index, _, number) -> {
-            if (number < 0) {
-                gone.add(keys.get(index));
-            }
-        });
-        return gone;
+        List<Key> standing = unnumbered.in(slice);
+        return standing.isEmpty()
+                ? standing
+                : node.compute(() -> {
+                    Set<Key> gone = new LinkedHashSet<>(standing);
+                    for (Records sent = fresh.around(slice); sent.next(); ) {
+                        gone.remove(new Key(sent.hash(previous.hash()), sent.key()));
+                    }
+                    return List.copyOf(gone);
+                });
     }
 
     private void inParallel(int count, IntConsumer work) {

@@ -20,26 +20,44 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores a file that has arrived as its {@link Difference} from the previous one, if that is small enough. Tasks only. */
 public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals arrivals, Table table) {
+    private static final Logger LOG = LoggerFactory.getLogger(DifferenceBuilder.class);
     private static final int FILES_AT_ONCE = 16;
 
     /** Null if the file should be stored whole. */
     public @Nullable Replacement build(
-            Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak, ObjectWriter objects) {
+            Schema schema,
+            RowSet fresh,
+            Repeats repeats,
+            @Nullable HeldDifference held,
+            boolean endsWithLineBreak,
+            ObjectWriter objects) {
         arrivals.likeness.stop();
         FileLayer file = table.base().file();
         long room = workshop.roomOver(file);
         long bytes = Difference.bytes(file, repeats.rows(), fresh);
         if (room == 0 || (repeats.isEmpty() ? !isLikeKeyedFile(schema, fresh) : bytes > room)) {
+            if (file.hasRowFiles()) {
+                LOG.info("A file of {} is stored whole, since {}", upload.table(), arrivals.likeness.whyWhole());
+            }
             return null;
         }
         PreviousFile.Open previous = arrivals.previous.openAsOf(table);
+        previous.unnumbered().stop();
         previous.rows().awaitHosts();
         repeats.allowForMerges(node, table, upload.base(), previous.rows());
         LongFunction<Difference.Result> compare = spareBytes -> new Difference(
-                        node, previous.rows(), repeats, upload.options().duplicates(), fresh, spareBytes)
+                        node,
+                        previous,
+                        repeats,
+                        upload.options().duplicates(),
+                        fresh,
+                        held == null ? null : held.takeSorted(),
+                        spareBytes)
                 .write(table.isCountSure(), objects, saved -> {
                     if (upload.plan().stages()) {
                         arrivals.staging.add(List.of(saved));

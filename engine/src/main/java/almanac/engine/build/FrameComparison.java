@@ -1,7 +1,5 @@
 package almanac.engine.build;
 
-import almanac.engine.build.ComparingHost.Compare;
-import almanac.engine.build.ComparingHost.Compared;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -45,11 +43,15 @@ final class FrameComparison {
     /** A stripe always goes to the same holder first, since that has its {@link HiddenRows}. */
     private record Share(StripeSet stripes, List<String> holders) {}
 
+    private record Part(List<String> holders, byte[] message) {}
+
+    private record Joined(Matched rows, long baseVersion, byte[] betterCodec) {}
+
     private final Node node;
     private final TableName name;
-    private final long baseVersion;
+    private final CompareCall call;
     private final RowSet previous;
-    private final long previousRows;
+
     private final KeyHash hash;
 
     /** The previous file's codecs that holders have told of, by their bytes. */
@@ -60,9 +62,9 @@ final class FrameComparison {
     FrameComparison(Node node, TableName name, Table table) {
         this.node = node;
         this.name = name;
-        this.baseVersion = table.base().version();
+
         this.previous = table.base().file().rowSet();
-        this.previousRows = previous.rows();
+        this.call = new CompareCall(name, table.base().version(), previous.id(), previous.rows());
         this.hash = table.hash();
     }
 
@@ -76,33 +78,29 @@ final class FrameComparison {
     @Nullable
     Matched compare(PackedFrame frame, Packing packing) {
         List<Share> shares = shares();
-        List<FramePart> all = node.compute(() -> shares.stream()
-                .map(share -> FramePart.of(frame, share.stripes()))
+        List<Part> parts = node.compute(() -> shares.stream()
+                .filter(share -> FramePart.hasRows(frame, share.stripes()))
+                .map(share -> new Part(share.holders(), FramePart.encode(call.encode(), frame, share.stripes())))
                 .toList());
-        List<FramePart> parts = new ArrayList<>();
-        List<CompletableFuture<@Nullable Compared>> asked = new ArrayList<>();
-        for (int index = 0; index < all.size(); index++) {
-            if (!all.get(index).filled().isEmpty()) {
-                parts.add(all.get(index));
-                asked.add(ask(shares.get(index).holders(), all.get(index)));
-            }
-        }
-        List<Compared> replies =
+        List<CompletableFuture<byte @Nullable []>> asked = new ArrayList<>();
+        parts.forEach(part -> asked.add(ask(part)));
+        List<byte[]> replies =
                 asked.stream().map(node::await).filter(Objects::nonNull).toList();
         if (replies.size() < parts.size()) {
             return null;
         }
+        Joined joined = node.compute(() -> joined(frame, parts, replies, packing));
         // The difference is built on this node's table, which must have every merge that a holder had.
-        if (replies.stream()
-                .anyMatch(reply -> reply.baseVersion() > node.table(name).base().version())) {
+        if (joined.baseVersion() > call.baseVersion()
+                && joined.baseVersion() > node.table(name).base().version()) {
             node.catalog().sync();
         }
-        byte[] better = replies.getFirst().codec();
+        byte[] better = joined.betterCodec();
         if (better.length > 0) {
             Codec codec = borrowed.computeIfAbsent(ByteBuffer.wrap(better), _ -> Codecs.fromBytes(better));
             likePrevious = new Packing(hash, Learner.fixedOn(codec));
         }
-        return node.compute(() -> joined(frame, parts, replies, packing));
+        return joined.rows();
     }
 
     /** A codec holds common values of its file. So such a frame must not be stored, or they would outlast a purge. */
@@ -138,33 +136,50 @@ final class FrameComparison {
         return shares;
     }
 
-    private CompletableFuture<@Nullable Compared> ask(List<String> holders, FramePart rows) {
-        Compare compare = new Compare(name, baseVersion, previous.id(), previousRows, rows);
+    private CompletableFuture<byte @Nullable []> ask(Part part) {
         return Hedged.first(
                         node.scheduler(),
-                        holders,
+                        part.holders(),
                         HEDGE_MILLIS,
-                        holder -> node.calls().send(holder, compare, REPLY_MILLIS))
+                        holder -> (holder.equals(node.id())
+                                        ? node.calls().receive(part.message())
+                                        : node.calls()
+                                                .sendAtOnce(holder, part.message(), /* isSmall= */ false, REPLY_MILLIS))
+                                .thenApply(CompareCall.Reply::required))
                 .exceptionally(_ -> null);
     }
 
     /** A frame that repeats nothing stays as it is, since only that has its rows' lines. */
-    private static Matched joined(PackedFrame frame, List<FramePart> parts, List<Compared> replies, Packing packing) {
+    private Joined joined(PackedFrame frame, List<Part> parts, List<byte[]> encoded, Packing packing) {
+        List<CompareCall.Reply> replies =
+                encoded.stream().map(CompareCall.Reply::decode).toList();
         RoaringBitmap repeated = RoaringBitmap.or(
                 replies.stream().map(reply -> Repeats.decode(reply.repeated())).iterator());
         List<int[]> strays = replies.stream()
-                .map(Compared::strays)
+                .map(CompareCall.Reply::strays)
                 .filter(rows -> rows.length > 0)
                 .toList();
-        List<int[]> replaced = replies.stream().map(Compared::replaced).toList();
-        if (repeated.isEmpty() && strays.isEmpty()) {
-            return new Matched(new RowFile.Frames(List.of(frame)), repeated, strays, replaced);
-        }
+        List<int[]> replaced = replies.stream().map(CompareCall.Reply::replaced).toList();
+        RowFile.Frames fresh = repeated.isEmpty() && strays.isEmpty()
+                ? new RowFile.Frames(List.of(frame))
+                : freshRows(frame.frame().codec(), parts, replies, packing);
+        return new Joined(
+                new Matched(fresh, repeated, strays, replaced),
+                replies.stream().mapToLong(CompareCall.Reply::baseVersion).max().orElseThrow(),
+                replies.getFirst().codec());
+    }
+
+    private RowFile.Frames freshRows(Codec codec, List<Part> parts, List<CompareCall.Reply> replies, Packing packing) {
         RowPacker fresh = packing.packer();
+        int headBytes = call.encode().size();
         for (int part = 0; part < parts.size(); part++) {
-            parts.get(part)
-                    .addTo(fresh, frame.frame().codec(), replies.get(part).fresh());
+            FramePart.addRows(
+                    parts.get(part).message(),
+                    headBytes,
+                    codec,
+                    replies.get(part).fresh(),
+                    fresh);
         }
-        return new Matched(fresh.take(), repeated, strays, replaced);
+        return fresh.take();
     }
 }

@@ -34,6 +34,11 @@ public final class Likeness {
     /** While the first sample takes long, a chunk goes through this often, so that the sender doesn't give up. */
     private static final long CHUNK_PAUSE_MILLIS = 2000;
 
+    /** Such a chunk waits this much longer beside the others, since a few that aren't compared can fill a difference's room. */
+    private static final long CHUNK_PATIENCE_MILLIS = 10_000;
+
+    private static final String UNLIKE = "it differs from the last one in more rows than a difference has room for";
+
     /** It only moves down this list. */
     private sealed interface Stage {}
 
@@ -54,6 +59,7 @@ public final class Likeness {
     private long comparedSet;
     private long freshBytes;
     private long nextSampleBytes;
+    private String whyWhole;
 
     public Likeness(Node node, Workshop workshop, Upload upload, PreviousFile previous) {
         this.node = node;
@@ -64,6 +70,7 @@ public final class Likeness {
         boolean mayMark =
                 upload.options().duplicates() == Duplicates.REFUSE && upload.plan() instanceof UploadPlan.Replace;
         this.stage = mayMark ? new Sampling() : new Over();
+        this.whyWhole = mayMark ? UNLIKE : "it may have duplicate keys";
     }
 
     /** How to pack the next chunk, given the upload's own way. Any thread. */
@@ -87,6 +94,19 @@ public final class Likeness {
         if (!(stage instanceof Over) && chunk.rows() > 0) {
             decide(chunk, schema);
         }
+        CompletableFuture<Boolean> first = samples == 1 ? deciding : null;
+        if (stage instanceof Sampling && first != null && !first.isDone()) {
+            return node.scheduler().spawn(() -> {
+                if (!node.scheduler().awaitDone(first, CHUNK_PATIENCE_MILLIS)) {
+                    whyWhole = "the copies or the store were slow to answer as it arrived";
+                }
+                return node.await(asDecided(chunk, packing));
+            });
+        }
+        return asDecided(chunk, packing);
+    }
+
+    private CompletableFuture<Matched> asDecided(RowFile.Frames chunk, Packing packing) {
         if (stage instanceof Comparing comparing && chunk.rows() > 0) {
             return node.scheduler().spawn(() -> toKeep(compare(chunk, comparing.holders(), packing), packing));
         }
@@ -112,6 +132,9 @@ public final class Likeness {
                 upload.table(), table.snapshot().seed(), table.base().file(), false);
         Map<Key, byte[]> old = new HashMap<>();
         if (!Tasks.attempt("sample", () -> old.putAll(node.fileRows().find(source, sample.keySet(), Lane.PROMPT)))) {
+            whyWhole = "no copy answered as it arrived";
+            // It says nothing of the file, so the next chunk is sampled too.
+            nextSampleBytes = 0;
             return false;
         }
         long others = sample.entrySet().stream()
@@ -125,14 +148,27 @@ public final class Likeness {
         stage = new Over();
     }
 
+    /** What to say if the file is not stored as a difference. */
+    String whyWhole() {
+        return whyWhole;
+    }
+
+    private void stopSince(String reason) {
+        whyWhole = reason;
+        stop();
+    }
+
     private void decide(RowFile.Frames chunk, Schema schema) {
         Table table = node.table(upload.table());
         FileLayer file = table.base().file();
-        if (!file.hasRowFiles()
-                || !hasSameColumns(table, schema)
-                || new NextShards(node, upload).areAskedToChange()
-                || freshBytes >= workshop.roomOver(file)) {
+        if (!file.hasRowFiles() || freshBytes >= workshop.roomOver(file)) {
             stop();
+        } else if (!hasSameColumns(table, schema)) {
+            stopSince("its columns have changed");
+        } else if (new NextShards(node, upload).areAskedToChange()) {
+            stopSince("the table is to have another number of shards");
+        }
+        if (stage instanceof Over) {
             return;
         }
         if (stage instanceof Sampling && (deciding == null || deciding.isDone()) && freshBytes >= nextSampleBytes) {
@@ -153,6 +189,7 @@ public final class Likeness {
         for (PackedFrame frame : chunk.frames()) {
             Matched piece = holders.compare(frame, packing);
             if (piece == null) {
+                whyWhole = "no copy compared some of its rows";
                 return Matched.notCompared(chunk);
             }
             pieces.add(piece);
@@ -171,14 +208,14 @@ public final class Likeness {
 
     private boolean begin(Table table) {
         if (!previous.isSound()) {
-            stop();
+            stopSince("the store didn't show that it has all of the last one");
         } else if (stage instanceof Sampling) {
             comparedSet = table.base().file().rowSet().id();
             comparison = new FrameComparison(node, upload.table(), table);
             stage = new Comparing(comparison, table.schema());
             // Builders that only take parts won't build the difference.
             if (upload.progress().builder().equals(node.id())) {
-                previous.openAhead(table);
+                previous.openAhead(table, workshop.budget());
             }
         }
         return isComparing();

@@ -26,8 +26,10 @@ import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
 import almanac.format.view.StandingRows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +102,32 @@ public final class NumberedFile implements AutoCloseable {
             Found shifted = (index, cells, number) -> each.accept(from + index, cells, number);
             next += file().hasRowFiles() ? lookUpFirst(some, shifted) : lookUpFirstInKeyed(some, shifted);
         }
+    }
+
+    /** Those of the keys that its row files lack. */
+    List<Key> withoutNumber(List<Key> keys) {
+        return lackingIn(keys, source);
+    }
+
+    /** The same, but it fails sooner than have a builder open the row files. */
+    List<Key> withoutNumberIfHeld(List<Key> keys) {
+        return lackingIn(keys, new FileRows.Source(source.table(), source.seed(), file(), /* mayOpen= */ false));
+    }
+
+    private List<Key> lackingIn(List<Key> keys, FileRows.Source asked) {
+        if (!file().hasRowFiles()) {
+            return keys;
+        }
+        List<Key> lacking = new ArrayList<>();
+        for (int next = 0; next < keys.size(); ) {
+            List<Key> some = keys.subList(next, Math.min(keys.size(), next + KEYS_AT_ONCE));
+            Rows rows = node.fileRows().findFirst(asked, node.compute(() -> joined(some)), Lane.BULK);
+            IntStream.range(0, rows.count())
+                    .filter(index -> !rows.found(index))
+                    .forEach(index -> lacking.add(some.get(index)));
+            next += rows.count();
+        }
+        return lacking;
     }
 
     /** The keys of some rows of one row file. The numbers are in order. */

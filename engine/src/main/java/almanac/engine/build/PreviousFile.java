@@ -1,5 +1,7 @@
 package almanac.engine.build;
 
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Upload;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds the keyed files of a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
 public final class PreviousFile implements AutoCloseable {
     /** @param rows as they were laid out when it was opened. Its differences may have been merged since */
-    record Open(NumberedFile rows, long baseVersion) {
+    record Open(NumberedFile rows, UnnumberedKeys unnumbered, long baseVersion) {
         FileLayer file() {
             return rows.file();
         }
@@ -24,12 +26,18 @@ public final class PreviousFile implements AutoCloseable {
         }
     }
 
+    private static final String SHARE = "(added keys)";
+
+    /** One file's {@link UnnumberedKeys} take at most this part of the budget. */
+    private static final int BUDGET_PARTS = 16;
+
     private final Damage damage;
     private final Node node;
     private final LocalTables tables;
     private final TableName name;
     private final Damage.Check check;
     private @Nullable Open open;
+    private @Nullable Charge listing;
     private boolean isClosed;
     private CompletableFuture<Boolean> ahead = CompletableFuture.completedFuture(false);
 
@@ -60,9 +68,20 @@ public final class PreviousFile implements AutoCloseable {
         return isSound() && Tasks.attempt("open the previous file", () -> open(table));
     }
 
-    /** Begins to open it, so that the first use needn't wait. */
-    void openAhead(Table table) {
-        ahead = node.scheduler().spawn(() -> Tasks.attempt("open the previous file", () -> openNow(table)));
+    /** Begins to open it, and to list its keys that have no number, so that the first use needn't wait. */
+    void openAhead(Table table, Budget budget) {
+        ahead = node.scheduler()
+                .spawn(() -> Tasks.attempt("open the previous file", () -> {
+                    UnnumberedKeys keys = openNow(table).unnumbered();
+                    Charge charge = budget.open(SHARE);
+                    listing = charge;
+                    node.scheduler()
+                            .start(
+                                    "list added keys",
+                                    () -> Tasks.attempt(
+                                            "list added keys",
+                                            () -> keys.listAhead(charge, budget.bytes() / BUDGET_PARTS)));
+                }));
     }
 
     /** With all of its row files. The caller closes it. */
@@ -93,7 +112,8 @@ public final class PreviousFile implements AutoCloseable {
             if (open != null || isClosed) {
                 opened.close();
             } else {
-                open = new Open(opened, table.base().version());
+                open = new Open(
+                        opened, new UnnumberedKeys(node, opened), table.base().version());
             }
         }
         if (open == null) {
@@ -105,6 +125,9 @@ public final class PreviousFile implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        if (listing != null) {
+            listing.close();
+        }
         if (open != null) {
             open.local().close();
             open = null;

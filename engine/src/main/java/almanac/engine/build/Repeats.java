@@ -57,10 +57,7 @@ public final class Repeats {
         Tasks.forEach(node.scheduler(), files.size(), READS_AT_ONCE, index -> {
             byte[] file = node.await(node.files().readOnce(files.get(index), ObjectStore.Lane.BULK));
             Decoder in = new Decoder(file).expectFormat(file[0] == 1 ? 1 : FORMAT_VERSION, "a list of repeated rows");
-            if (in.number() != table.base().file().rowSet().id()) {
-                throw ErrorCode.UPLOAD_CLOSED.because(
-                        "The table's files were rewritten while the upload was open. Start a new one.");
-            }
+            requireRowSet(table, in.number());
             Repeats into = file[0] == 1 ? asSent : all;
             into.rows.or(node.compute(() -> decode(in.bytes())));
             into.replaced.or(decode(in.bytes()));
@@ -73,6 +70,13 @@ public final class Repeats {
             }
         }
         return all;
+    }
+
+    static void requireRowSet(Table table, long comparedSet) {
+        if (comparedSet != table.base().file().rowSet().id()) {
+            throw ErrorCode.UPLOAD_CLOSED.because(
+                    "The table's files were rewritten while the upload was open. Start a new one.");
+        }
     }
 
     public void add(Scheduler scheduler, Matched chunk) {

@@ -2,7 +2,9 @@ package almanac.engine.build;
 
 import almanac.engine.port.Scheduler;
 import java.nio.IntBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
@@ -11,12 +13,14 @@ import org.roaringbitmap.RoaringBitmap;
 final class ScatteredRows {
     private static final int BATCH_ROWS = 1 << 20;
 
+    private static final int SORTED_AT_ONCE = 3;
+
     private final RoaringBitmap bitmap;
     private final List<int[]> gathered = new ArrayList<>();
     private int count;
 
-    /** The last batch, which is sorted while the next is gathered. */
-    private CompletableFuture<RoaringBitmap> sorting = CompletableFuture.completedFuture(new RoaringBitmap());
+    /** The last batches, which are sorted while the next is gathered. */
+    private final Deque<CompletableFuture<RoaringBitmap>> sorting = new ArrayDeque<>();
 
     ScatteredRows(RoaringBitmap bitmap) {
         this.bitmap = bitmap;
@@ -35,7 +39,9 @@ final class ScatteredRows {
         if (count > 0) {
             passOn(scheduler);
         }
-        bitmap.or(scheduler.await(sorting));
+        while (!sorting.isEmpty()) {
+            bitmap.or(scheduler.await(sorting.remove()));
+        }
     }
 
     private void passOn(Scheduler scheduler) {
@@ -43,12 +49,13 @@ final class ScatteredRows {
         int rows = count;
         gathered.clear();
         count = 0;
-        CompletableFuture<RoaringBitmap> last = sorting;
-        sorting = scheduler.compute(() -> {
+        sorting.add(scheduler.compute(() -> {
             IntBuffer all = IntBuffer.allocate(rows);
             batch.forEach(all::put);
             return RoaringBitmap.bitmapOfUnordered(all.array());
-        });
-        bitmap.or(scheduler.await(last));
+        }));
+        while (!sorting.isEmpty() && (sorting.element().isDone() || sorting.size() > SORTED_AT_ONCE)) {
+            bitmap.or(scheduler.await(sorting.remove()));
+        }
     }
 }

@@ -4,6 +4,7 @@ import almanac.engine.build.Arrivals;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.DifferenceBuilder;
 import almanac.engine.build.FileBuilder;
+import almanac.engine.build.HeldDifference;
 import almanac.engine.build.MergeBuilder;
 import almanac.engine.build.NextHolders;
 import almanac.engine.build.NextShards;
@@ -157,13 +158,14 @@ final class NextFile {
         Schema wide = upload.columns().widened(table, schema);
         boolean marksRows = parts.stream().anyMatch(part -> part.repeated() != null);
         Table compared = marksRows ? lastWithColumns(table, schema) : table;
-        Repeats repeats = Repeats.of(node, parts, compared, arrivals.previous);
+        HeldDifference held = arrivals.heldOf(parts);
+        Repeats repeats = held != null ? held.repeats(compared) : Repeats.of(node, parts, compared, arrivals.previous);
         unsent = keys -> repeats.removedByMerges() == 0 ? keys : repeats.unsentAmong(keys, arrivals.previous, compared);
         DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
         // A file that was opened for comparing may have had fewer columns.
         Replacement built = table.widenedAt() > upload.base()
                 ? null
-                : differences.build(schema, fresh, repeats, endsWithLineBreak, objects.writer());
+                : differences.build(schema, fresh, repeats, held, endsWithLineBreak, objects.writer());
         if (built == null) {
             RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
             built = Replacement.of(

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.ComparedChunks;
 import almanac.engine.build.HeadStart;
+import almanac.engine.build.HeldDifference;
 import almanac.engine.build.Likeness;
 import almanac.engine.build.Matched;
 import almanac.engine.build.Outbox;
@@ -88,7 +89,10 @@ final class Receiver {
                 schema,
                 rules(),
                 () -> new Matched.Handler(likeness.packingFor(schema, packing).packer()));
-        Repeats repeats = new Repeats();
+        long heldBytes = (long) HELD_DIFFERENCE_FACTOR * node.sizes().keyedBytes();
+        HeldDifference held =
+                upload.resumable() ? null : arrivals.holdDifference(node, outbox, packing.hash(), heldBytes);
+        Repeats repeats = held == null ? new Repeats() : held.repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
         try (RowFileWriter files = writer()) {
@@ -99,8 +103,10 @@ final class Receiver {
                     throw quotas.noRoom(upload.table());
                 }
                 // The rows of a difference go to the store as a run, and need not go there first as they are.
-                files.holdBack((likeness.isComparing() ? HELD_DIFFERENCE_FACTOR : 1L)
-                        * node.sizes().keyedBytes());
+                files.holdBack(likeness.isComparing() ? heldBytes : node.sizes().keyedBytes());
+                if (held != null) {
+                    held.sort(matched);
+                }
                 files.add(matched.fresh());
             });
             for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
@@ -117,7 +123,11 @@ final class Receiver {
             repeats.finish(node.scheduler());
             List<FileRef> saved = files.finish();
             arrivals.hold(outbox, saved);
-            FileRef repeated = repeats.isEmpty() ? null : node.compute(() -> repeats.toFile(likeness.comparedSet()));
+            FileRef repeated = repeats.isEmpty()
+                    ? null
+                    : held != null
+                            ? held.token(likeness.comparedSet())
+                            : node.compute(() -> repeats.toFile(likeness.comparedSet()));
             if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);
             }

@@ -21,6 +21,7 @@ import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -147,20 +148,27 @@ class DifferencesTest {
                     scene.outside.sleep(200);
                     List<String> left =
                             rows.stream().filter(row -> !row.contains(secret)).toList();
-                    long id = scene.call(engine ->
-                                    engine.builder().parts().open(TABLE, new Caller("", "open"), Scene.options("")))
-                            .upload();
+                    long id = open(scene);
 
                     putPart(scene, id, 1, left.stream().limit(20_000));
                     putPart(scene, id, 2, left.stream().skip(20_000).map(row -> row + "y"));
-                    scene.call(engine -> {
-                        engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 2);
-                        return engine.builder().parts().awaitResult(TABLE, id);
-                    });
+                    commit(scene, id, 2);
 
                     assertThat(layer(scene).differences()).isEmpty();
                     assertThat(storedText(scene).contains(secret)).isFalse();
                 });
+    }
+
+    private static long open(Scene scene) {
+        return scene.call(engine -> engine.builder().parts().open(TABLE, new Caller("", "open"), Scene.options("")))
+                .upload();
+    }
+
+    private static UploadResult commit(Scene scene, long id, int parts) {
+        return scene.call(engine -> {
+            engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, parts);
+            return engine.builder().parts().awaitResult(TABLE, id);
+        });
     }
 
     private static void putPart(Scene scene, long id, int number, Stream<String> rows) {
@@ -188,6 +196,59 @@ class DifferencesTest {
 
             rows.add("k6,other");
             assertRefused(ErrorCode.DUPLICATE_KEY, () -> send(scene, false, rows));
+        });
+    }
+
+    @Test
+    @KnownBug("duplicate-behind-a-merge")
+    void mergeOfAKeyDoesNotHideItsDifferingRows() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            scene.auditor.stop();
+            long id = open(scene);
+            putPart(scene, id, 1, Stream.concat(rows.stream(), Stream.of("k6,other")));
+            scene.replace("mode=merge", "id,a", "k6,merged");
+
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> commit(scene, id, 1));
+        });
+    }
+
+    @Test
+    void rowThatAnEarlierNightAddedIsFoundGoneWithNoLookupAfterTheLastByte() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.set(500, "k500,new");
+            send(
+                    scene,
+                    false,
+                    Stream.concat(rows.stream(), Stream.of("goes,1", "changes,1", "stays,1"))
+                            .toList());
+            scene.auditor.stop();
+            rows.addAll(List.of("changes,2", "stays,1"));
+            long id = open(scene);
+            putPart(scene, id, 1, rows.stream());
+            scene.outside.sleep(500);
+            List<Network.Message> late = new ArrayList<>();
+            scene.network.watch(late::add);
+
+            assertThat(commit(scene, id, 1).changes()).isEqualTo(new FileChanges(0, 1, 1));
+            assertThat(late).noneMatch(Scene.starting("Find-rows"));
+            assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
+        });
+    }
+
+    @Test
+    void fileWhoseFirstSampleIsSlowIsStillADifference() {
+        Scene.aged(scene -> {
+            List<String> rows = first(scene, ROWS / 2);
+            RowSet before = layer(scene).rowSet();
+            rows.set(5, "k5,new");
+            Network.Hold store = scene.network.holdRequests(Scene.starting("get base"));
+            scene.outside.after(7_000_000, store::release);
+
+            send(scene, false, rows);
+
+            assertThat(layer(scene).rowSet()).isEqualTo(before);
         });
     }
 

@@ -2,6 +2,9 @@ package almanac.format.bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +62,16 @@ public final class Decoder {
         int length = count();
         position += length;
         return Arrays.copyOfRange(buffer, position - length, position);
+    }
+
+    public int[] ints() {
+        long span = span();
+        IntBuffer numbers = ByteBuffer.wrap(buffer, Span.start(span), Span.length(span))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer();
+        int[] values = new int[numbers.remaining()];
+        numbers.get(values);
+        return values;
     }
 
     /** Passes over what {@link #bytes} would copy, and returns its span. */

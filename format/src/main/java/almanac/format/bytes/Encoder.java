@@ -2,6 +2,8 @@ package almanac.format.bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -50,6 +52,17 @@ public final class Encoder {
     /** Writes the length, then the bytes. */
     public Encoder bytes(byte[] value) {
         return number(value.length).raw(value, 0, value.length);
+    }
+
+    /** As {@link #bytes}, with four for each number. */
+    public Encoder ints(int[] values) {
+        int length = Math.multiplyExact(Integer.BYTES, values.length);
+        number(length).reserve(length);
+        ByteBuffer.wrap(buffer, size, length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer()
+                .put(values);
+        return skip(length);
     }
 
     public Encoder raw(byte[] source, int offset, int length) {

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -62,17 +59,10 @@ public record Keys(byte[] bytes, int[] ends) {
 
     /** For a call. The ends are copied as they are, since a rebase sends millions. */
     public void encode(Encoder out) {
-        ByteBuffer numbers = ByteBuffer.allocate(Integer.BYTES * ends.length).order(ByteOrder.LITTLE_ENDIAN);
-        numbers.asIntBuffer().put(ends);
-        out.bytes(bytes).bytes(numbers.array());
+        out.bytes(bytes).ints(ends);
     }
 
     public static Keys decode(Decoder in) {
-        byte[] bytes = in.bytes();
-        IntBuffer numbers =
-                ByteBuffer.wrap(in.bytes()).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-        int[] ends = new int[numbers.remaining()];
-        numbers.get(ends);
-        return new Keys(bytes, ends);
+        return new Keys(in.bytes(), in.ints());
     }
 }

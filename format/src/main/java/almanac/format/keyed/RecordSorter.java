@@ -53,6 +53,11 @@ public final class RecordSorter {
         slice.split(bits).forEach(part -> visit(slices[part.index()], choice, visitor));
     }
 
+    /** The records of the slice of its own in which that one lies, in any order. */
+    public Records around(Slice slice) {
+        return Records.of(slices[KeyHash.partition(slice.firstHash(), bits)]);
+    }
+
     /** All its records as one keyed file, with no buffer in between. Only if some key has several are they sorted twice. */
     public FileRef toFile(Choice choice) {
         int rows = Arrays.stream(slices).mapToInt(RecordSorter::count).sum();

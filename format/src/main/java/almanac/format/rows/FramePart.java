@@ -1,9 +1,13 @@
 package almanac.format.rows;
 
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
 import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,6 +20,11 @@ import java.util.stream.IntStream;
  */
 public record FramePart(byte[] codec, int[] ends, byte[] rows) {
     public static FramePart of(PackedFrame frame, StripeSet stripes) {
+        return decode(new Decoder(encode(new Encoder(), frame, stripes)));
+    }
+
+    /** A whole message: its head, and then the part. The rows are copied just once, since all of a file goes this way. */
+    public static byte[] encode(Encoder head, PackedFrame frame, StripeSet stripes) {
         OpenFrame in = frame.open();
         FrameReader reader = new FrameReader(FrameScan.AHEAD_BYTES);
         int[] starts = IntStream.rangeClosed(0, Stripes.COUNT)
@@ -26,12 +35,28 @@ public record FramePart(byte[] codec, int[] ends, byte[] rows) {
             end += stripes.holds(new Slice(Stripes.BITS, stripe).firstHash()) ? starts[stripe + 1] - starts[stripe] : 0;
             ends[stripe] = end;
         }
-        byte[] rows = new byte[ends[Stripes.COUNT - 1] + Long.BYTES];
-        int at = 0;
+        int rowBytes = ends[Stripes.COUNT - 1] + Long.BYTES;
+        int at = head.bytes(Codecs.toBytes(frame.frame().codec()))
+                .ints(ends)
+                .number(rowBytes)
+                .size();
+        byte[] message = Arrays.copyOf(head.toBytes(), at + rowBytes);
         for (StripeSet.Range range : stripes.ranges()) {
-            at = Blocks.copy(frame.blocks(), starts[range.first()], starts[range.end()], rows, at);
+            at = Blocks.copy(frame.blocks(), starts[range.first()], starts[range.end()], message, at);
         }
-        return new FramePart(Codecs.toBytes(frame.frame().codec()), ends, rows);
+        return message;
+    }
+
+    public static FramePart decode(Decoder in) {
+        return new FramePart(in.bytes(), in.ints(), in.bytes());
+    }
+
+    /** Whether the frame has any row in those stripes. */
+    public static boolean hasRows(PackedFrame frame, StripeSet stripes) {
+        OpenFrame in = frame.open();
+        FrameReader reader = new FrameReader(FrameScan.AHEAD_BYTES);
+        return stripes.ranges().stream()
+                .anyMatch(range -> reader.startOfStripe(in, range.first()) < reader.startOfStripe(in, range.end()));
     }
 
     public int start(int stripe) {
@@ -46,11 +71,15 @@ public record FramePart(byte[] codec, int[] ends, byte[] rows) {
                 .toList();
     }
 
-    /** Adds the rows at these offsets, given the frame's own codec. */
-    public void addTo(RowPacker packer, Codec ofFrame, int[] offsets) {
+    /** Adds the rows at these offsets of the part that follows a message's head, given the frame's own codec. */
+    public static void addRows(byte[] message, int headBytes, Codec ofFrame, int[] offsets, RowPacker packer) {
+        Decoder in = new Decoder(message, headBytes);
+        in.span();
+        in.span();
+        int first = Span.start(in.span());
         UnpackedRow row = new UnpackedRow();
         for (int offset : offsets) {
-            row.unpack(ofFrame, rows, offset);
+            row.unpack(ofFrame, message, first + offset);
             packer.add(row.key(), row.cells());
         }
     }

@@ -3,9 +3,12 @@ package almanac.format.rows;
 import almanac.format.bytes.Buffer;
 import almanac.format.bytes.Misses;
 import almanac.format.bytes.Span;
+import almanac.format.bytes.Words;
+import almanac.format.codec.Codec;
 import almanac.format.keyed.Found;
 import java.lang.foreign.MemorySegment;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds keys' first rows through an index, whether that is in memory or on a disk. One thread at a time. */
 public final class RowSearch {
@@ -64,6 +67,21 @@ public final class RowSearch {
     public boolean findExpected(int key, long hash, byte[] keys, int from, int to) {
         return frames[key] != NONE
                 && (read(frames[key], offsets[key]).hasKey(keys, from, to) || find(hash, keys, from, to, 1));
+    }
+
+    /** Of the first row that may be that expected key's, or null if there is none. */
+    public @Nullable Codec codecOfExpected(int key) {
+        return frames[key] == NONE ? null : rows.frame(frames[key]).frame().codec();
+    }
+
+    /** Finds that row if it has the bytes of one that is packed by the same codec. It is not unpacked, so {@link #row} lacks it. */
+    public boolean findExpectedCopy(int key, byte[] packed, int from, int length) {
+        OpenFrame in = rows.frame(frames[key]);
+        frame = frames[key];
+        offset = offsets[key];
+        nextOffset = reader.after(in, offset);
+        int own = reader.load(in, offset, nextOffset);
+        return nextOffset - offset == length && Words.areEqual(reader.bytes(), own, packed, from, length);
     }
 
     /** Unpacks the cells of the expected key with that number behind what has been found, and returns their span there. */

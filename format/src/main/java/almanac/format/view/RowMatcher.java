@@ -3,11 +3,11 @@ package almanac.format.view;
 import static java.util.Objects.requireNonNull;
 
 import almanac.format.cells.KeyHash;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
 import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.PackedKeys;
-import almanac.format.keyed.OpenLayer;
-import almanac.format.keyed.Value;
 import almanac.format.rows.FramePart;
 import almanac.format.rows.HiddenRows;
 import almanac.format.rows.IndexedRows;
@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public final class RowMatcher {
     }
 
     private final KeyHash hash;
-    private final List<OpenLayer> differences;
+    private final TableView previous;
     private final boolean repeatsKeys;
     private final FramePart part;
     private final Codec codec;
@@ -70,7 +71,6 @@ public final class RowMatcher {
     private final List<byte[]> doubtfulCells = new ArrayList<>();
     private final int[] doubtfulOffsets = new int[ROWS_PER_PASS];
     private final long[] doubtfulNumbers = new long[ROWS_PER_PASS];
-    private final boolean[] areLikeRowFile = new boolean[ROWS_PER_PASS];
 
     /** The matches that have not been told yet. */
     private long first;
@@ -83,7 +83,8 @@ public final class RowMatcher {
     private RowMatcher(TableView previous, HiddenRows hidden, FramePart part, Matches matches) {
         IndexedRows rows = requireNonNull(previous.rows());
         this.hash = previous.hash();
-        this.differences = previous.layers();
+        // Without the cache of rows, which is for lookups.
+        this.previous = new TableView(0, previous::schema, hash, previous.layers(), rows);
         this.repeatsKeys = rows.repeatsKeys();
         this.part = part;
         this.codec = Codecs.fromBytes(part.codec());
@@ -147,12 +148,27 @@ public final class RowMatcher {
         cursor.expect(search, keys.count());
         for (int row = 0; row < keys.count(); row++, at += codec.rowBytes(part.rows(), at)) {
             long next = cursor.number() + 1;
-            sent.unpack(codec, part.rows(), at);
-            byte[] key = sent.key();
-            judgeIf(search.findExpected(row, keys.hashes()[row], key, 0, key.length), at);
+            if (isCopyOfExpected(row, at)) {
+                tell(at, cursor.number(), true);
+            } else {
+                sent.unpack(codec, part.rows(), at);
+                byte[] key = sent.key();
+                judgeIf(search.findExpected(row, keys.hashes()[row], key, 0, key.length), at);
+            }
             strays = cursor.number() == next ? 0 : strays + 1;
         }
         return at;
+    }
+
+    /** Whether a previous row that is sure to stand has the sent one's bytes. Then the cursor is on it. */
+    private boolean isCopyOfExpected(int row, int at) {
+        if (!isSameCodec
+                || !Objects.equals(search.codecOfExpected(row), previousCodec)
+                || !search.findExpectedCopy(row, part.rows(), at, codec.rowBytes(part.rows(), at))) {
+            return false;
+        }
+        search.place(cursor);
+        return !cursor.mayBeHidden();
     }
 
     private void judgeIf(boolean isFound, int at) {
@@ -171,9 +187,9 @@ public final class RowMatcher {
 
     /** The cursor is on the previous row of the sent one's key. */
     private void judge(int at) {
-        boolean isAlike = sent.isLike(search.row());
+
         if (!cursor.mayBeHidden()) {
-            tell(at, cursor.number(), isAlike);
+            tell(at, cursor.number(), sent.isLike(search.row()));
             return;
         }
         int doubt = doubtfulKeys.size();
@@ -181,24 +197,25 @@ public final class RowMatcher {
         doubtfulCells.add(sent.cells());
         doubtfulOffsets[doubt] = at;
         doubtfulNumbers[doubt] = cursor.number();
-        areLikeRowFile[doubt] = isAlike;
+
         if (doubt + 1 == ROWS_PER_PASS) {
             settleDoubts();
         }
     }
 
     private void settleDoubts() {
-        long[] hashes = doubtfulKeys.stream().mapToLong(hash::of).toArray();
-        Value[] newest = Overlay.newest(differences, hashes, doubtfulKeys::get);
-        for (int doubt = 0; doubt < newest.length; doubt++) {
-            Value value = newest[doubt];
-            if (value != null && value.kind().deletes()) {
-                matches.keep(doubtfulOffsets[doubt]);
-            } else {
+        Rows standing =
+                requireNonNull(previous.lookup(Keys.of(doubtfulKeys.size(), doubtfulKeys::get), Integer.MAX_VALUE));
+        for (int doubt = 0; doubt < standing.count(); doubt++) {
+            byte[] cells = doubtfulCells.get(doubt);
+            if (standing.found(doubt)) {
                 tell(
                         doubtfulOffsets[doubt],
                         doubtfulNumbers[doubt],
-                        value == null ? areLikeRowFile[doubt] : Arrays.equals(value.bytes(), doubtfulCells.get(doubt)));
+                        Arrays.equals(
+                                standing.bytes(), standing.start(doubt), standing.end(doubt), cells, 0, cells.length));
+            } else {
+                matches.keep(doubtfulOffsets[doubt]);
             }
         }
         doubtfulKeys.clear();

@@ -87,7 +87,12 @@ class RowMatcherTest {
             RowMatcher.match(new TableView(1, previous.view().schema(), hash, layers, indexed), hidden, part, heard);
 
             Predicate<List<String>> isRepeat = row -> row.equals(standing.get(row.getFirst()));
-            part.addTo(packer, frame.frame().codec(), heard.kept.build().toArray());
+            FramePart.addRows(
+                    FramePart.encode(new Encoder(), frame, StripeSet.ALL),
+                    0,
+                    frame.frame().codec(),
+                    heard.kept.build().toArray(),
+                    packer);
             assertThat(sorted(AnyRows.of(packer.take().frames().getFirst()::read).stream()))
                     .isEqualTo(sorted(sent.stream().filter(isRepeat.negate())));
             assertThat(heard.repeated.build().sorted().toArray())

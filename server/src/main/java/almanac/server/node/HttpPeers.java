@@ -22,6 +22,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -80,16 +81,32 @@ final class HttpPeers implements Peers {
             return;
         }
         Context loop = Vertx.currentContext();
-        request.body()
+        bodyOf(request)
                 .compose(body -> counting(
                         engine,
-                        body.length(),
-                        () -> io.vertx.core.Future.fromCompletionStage(engine.receive(body.getBytes()), loop)))
+                        body.length,
+                        () -> io.vertx.core.Future.fromCompletionStage(engine.receive(body), loop)))
                 .onSuccess(reply ->
                         counting(engine, reply.length, () -> request.response().end(wrap(reply))))
                 .onFailure(_ -> request.response()
                         .setStatusCode(ErrorCode.UNAVAILABLE.status())
                         .end());
+    }
+
+    /** Vert.x would gather it in a buffer that grows, which copies it three times on a loop that also answers lookups. */
+    private static io.vertx.core.Future<byte[]> bodyOf(HttpServerRequest request) {
+        String declared = request.getHeader("content-length");
+        long length = declared == null ? 0 : Long.parseLong(declared);
+        if (length <= Limits.LIGHT_BYTES || length > WINDOW_BYTES) {
+            return request.body().map(Buffer::getBytes);
+        }
+        // HTTP/2 ends a stream whose length is not the declared one.
+        ByteBuffer body = ByteBuffer.allocate((int) length);
+        request.handler(piece -> {
+            piece.getBytes(0, piece.length(), body.array(), body.position());
+            body.position(body.position() + piece.length());
+        });
+        return request.end().map(_ -> body.array());
     }
 
     /** A heavy message is in memory before anyone knows whose it is, and after. It leaves that much less room. */

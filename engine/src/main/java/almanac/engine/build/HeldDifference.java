@@ -1,0 +1,110 @@
+package almanac.engine.build;
+
+import almanac.engine.admit.Workspace;
+import almanac.engine.node.Node;
+import almanac.engine.protocol.Received;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.RecordSorter;
+import almanac.format.snapshot.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the comparison of a file in one request has found. No other builder can take such an upload over, so its {@link Repeats} are
+ * not written down, and its new rows are sorted as they come, while the {@link Outbox} has room for that. Tasks only.
+ */
+public final class HeldDifference implements AutoCloseable {
+    private final Node node;
+    private final Outbox outbox;
+    private final KeyHash hash;
+    private final long mostBytes;
+    private final Repeats repeats = new Repeats();
+    private final Deque<CompletableFuture<Boolean>> sorting = new ArrayDeque<>();
+    private @Nullable RecordSorter sorter;
+    private @Nullable FileRef token;
+    private boolean hasBegun;
+    private long sorterBytes;
+    private long rowSetId;
+
+    /** @param mostBytes of new rows' records that it sorts */
+    HeldDifference(Node node, Outbox outbox, KeyHash hash, long mostBytes) {
+        this.node = node;
+        this.outbox = outbox;
+        this.hash = hash;
+        this.mostBytes = mostBytes;
+    }
+
+    public Repeats repeats() {
+        return repeats;
+    }
+
+    /** As {@link Repeats#of}. */
+    public Repeats repeats(Table compared) {
+        Repeats.requireRowSet(compared, rowSetId);
+        return repeats;
+    }
+
+    /** Takes the new rows of every chunk. */
+    public void sort(Matched chunk) {
+        if (!hasBegun && chunk.repeated() != null) {
+            sorter = Difference.sorterFor(node, hash, mostBytes);
+        }
+        hasBegun |= chunk.repeated() != null || chunk.fresh().rows() > 0;
+        RecordSorter target = sorter;
+        if (target == null) {
+            return;
+        }
+        long bytes = Workspace.sorterBytes(chunk.fresh().recordBytes());
+        sorterBytes += bytes;
+        outbox.gather(bytes);
+        if (sorterBytes > Workspace.sorterBytes(mostBytes) || outbox.isCrowded()) {
+            close();
+            return;
+        }
+        while (!sorting.isEmpty() && sorting.element().isDone()) {
+            node.await(sorting.remove());
+        }
+        sorting.add(node.scheduler().compute(() -> {
+            chunk.fresh().frames().forEach(frame -> frame.read(target::addAll));
+            return true;
+        }));
+    }
+
+    /** Stands for the file of its {@link #repeats}, and can't be read as one. */
+    public FileRef token(long comparedSet) {
+        rowSetId = comparedSet;
+        token = FileRef.seal(new Encoder().number(0).word(node.scheduler().random()));
+        return token;
+    }
+
+    boolean isOf(List<Received> parts) {
+        return token != null
+                && parts.size() == 1
+                && token.equals(parts.getFirst().repeated());
+    }
+
+    /** All the new rows, or null if they have yet to be sorted. The caller counts their memory from now on. */
+    @Nullable
+    RecordSorter takeSorted() {
+        while (!sorting.isEmpty()) {
+            node.await(sorting.remove());
+        }
+        RecordSorter sorted = sorter;
+        close();
+        return sorted;
+    }
+
+    /** Lets go of the sorted rows. */
+    @Override
+    public void close() {
+        outbox.gather(-sorterBytes);
+        sorterBytes = 0;
+        sorter = null;
+        hasBegun = true;
+    }
+}
