@@ -31,9 +31,7 @@ class FaultRunTest {
                 Layout.COMBINED,
                 List.of("--port=" + freePorts()),
                 null,
-                1,
-                1,
-                kinds,
+                1, 1, /* onlyNightly= */ false, kinds,
                 kinds.size(),
                 Duration.ofHours(1));
 
