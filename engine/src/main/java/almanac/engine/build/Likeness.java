@@ -1,5 +1,6 @@
 package almanac.engine.build;
 
+import java.util.stream.Stream;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Duplicates;
@@ -131,7 +132,8 @@ public final class Likeness {
         FileRows.Source source = new FileRows.Source(
                 upload.table(), table.snapshot().seed(), table.base().file(), false);
         Map<Key, byte[]> old = new HashMap<>();
-        if (!Tasks.attempt("sample", () -> old.putAll(node.fileRows().find(source, sample.keySet(), Lane.PROMPT)))) {
+        // A prompt read soon passes a silent copy, but gives up on busy ones after a second.
+if (Stream.of(Lane.PROMPT, Lane.BULK).noneMatch(lane -> Tasks.attempt("sample", () -> old.putAll(node.fileRows().find(source, sample.keySet(), lane))))) {
             whyWhole = "no copy answered as it arrived";
             // It says nothing of the file, so the next chunk is sampled too.
             nextSampleBytes = 0;

@@ -237,14 +237,15 @@ class DifferencesTest {
         });
     }
 
-    @Test
-    void fileWhoseFirstSampleIsSlowIsStillADifference() {
+    @ParameterizedTest
+@ValueSource(strings = {"probe base", "Shard-rows"})
+void fileWhoseFirstSampleIsSlowIsStillADifference(String slowCall) {
         Scene.aged(scene -> {
             List<String> rows = first(scene, ROWS / 2);
             RowSet before = layer(scene).rowSet();
             rows.set(5, "k5,new");
-            Network.Hold store = scene.network.holdRequests(Scene.starting("get base"));
-            scene.outside.after(7_000_000, store::release);
+            Network.Hold slow = scene.network.holdRequests(Scene.starting(slowCall));
+scene.outside.after(4_500_000, slow::release);
 
             send(scene, false, rows);
 
