@@ -77,8 +77,11 @@ public final class Main {
                             description = "An S3 server on plain HTTP, to use through a relay that fails on purpose.")
                     @Nullable
                     URI s3Server,
-            @Option(names = "--only-nightly", description = "Use only the table of nightly files, which a few cores can carry.") boolean onlyNightly,
-@Option(names = "--tls", description = "Encrypt every connection.") boolean tls,
+            @Option(
+                            names = "--only-nightly",
+                            description = "Use only the table of nightly files, which a few cores can carry.")
+                    boolean onlyNightly,
+            @Option(names = "--tls", description = "Encrypt every connection.") boolean tls,
             @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A further setting of the cluster.")
                     @Nullable
                     List<String> settings,
@@ -124,7 +127,10 @@ public final class Main {
                     layout,
                     options,
                     s3,
-                    seed, editFactor, onlyNightly, kinds == null ? Kind.ROUND : kinds,
+                    seed,
+                    editFactor,
+                    onlyNightly,
+                    kinds == null ? Kind.ROUND : kinds,
                     faults,
                     Duration.ofSeconds(seconds));
         }
@@ -138,7 +144,9 @@ public final class Main {
             List<String> given,
             @Nullable S3Relay s3,
             long seed,
-            int editFactor, boolean onlyNightly, List<Kind> kinds,
+            int editFactor,
+            boolean onlyNightly,
+            List<Kind> kinds,
             int faults,
             Duration limit)
             throws IOException, InterruptedException {
@@ -162,10 +170,10 @@ public final class Main {
                 Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
             if (onlyNightly) {
-workload.startNightly();
-} else {
-workload.start(layout != Layout.COMBINED || kinds.stream().anyMatch(Kind::needsNightlyFiles));
-}
+                workload.startNightly();
+            } else {
+                workload.start(layout != Layout.COMBINED || kinds.stream().anyMatch(Kind::needsNightlyFiles));
+            }
             new Nemesis(local, workload, recorder, seed).run(kinds, faults, limit);
             workload.finish();
         }

@@ -31,7 +31,10 @@ class FaultRunTest {
                 Layout.COMBINED,
                 List.of("--port=" + freePorts()),
                 null,
-                1, 1, /* onlyNightly= */ false, kinds,
+                1,
+                1,
+                /* onlyNightly= */ false,
+                kinds,
                 kinds.size(),
                 Duration.ofHours(1));
 

@@ -106,15 +106,15 @@ public final class Workload implements AutoCloseable {
             profiles.add(Profile.NIGHTLY);
         }
         start(profiles);
-}
+    }
 
-/** The same with that table alone. */
-public void startNightly() throws InterruptedException {
-start(List.of(Profile.NIGHTLY));
-}
+    /** The same with that table alone. */
+    public void startNightly() throws InterruptedException {
+        start(List.of(Profile.NIGHTLY));
+    }
 
-private void start(List<Profile> profiles) throws InterruptedException {
-for (Profile profile : profiles) {
+    private void start(List<Profile> profiles) throws InterruptedException {
+        for (Profile profile : profiles) {
             Session session = new Session(cluster, http, recorder, tenant, profile);
             Library table = new Library(library.table(tenant, profile.table()), client, profile.keying());
             Writes writes = new Writes(session, table);

@@ -1,6 +1,5 @@
 package almanac.engine.build;
 
-import java.util.stream.Stream;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Duplicates;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,9 @@ public final class Likeness {
                 upload.table(), table.snapshot().seed(), table.base().file(), false);
         Map<Key, byte[]> old = new HashMap<>();
         // A prompt read soon passes a silent copy, but gives up on busy ones after a second.
-if (Stream.of(Lane.PROMPT, Lane.BULK).noneMatch(lane -> Tasks.attempt("sample", () -> old.putAll(node.fileRows().find(source, sample.keySet(), lane))))) {
+        if (Stream.of(Lane.PROMPT, Lane.BULK)
+                .noneMatch(lane -> Tasks.attempt(
+                        "sample", () -> old.putAll(node.fileRows().find(source, sample.keySet(), lane))))) {
             whyWhole = "no copy answered as it arrived";
             // It says nothing of the file, so the next chunk is sampled too.
             nextSampleBytes = 0;

@@ -238,14 +238,14 @@ class DifferencesTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"probe base", "Shard-rows"})
-void fileWhoseFirstSampleIsSlowIsStillADifference(String slowCall) {
+    @ValueSource(strings = {"probe base", "Shard-rows"})
+    void fileWhoseFirstSampleIsSlowIsStillADifference(String slowCall) {
         Scene.aged(scene -> {
             List<String> rows = first(scene, ROWS / 2);
             RowSet before = layer(scene).rowSet();
             rows.set(5, "k5,new");
             Network.Hold slow = scene.network.holdRequests(Scene.starting(slowCall));
-scene.outside.after(4_500_000, slow::release);
+            scene.outside.after(4_500_000, slow::release);
 
             send(scene, false, rows);
 
