@@ -111,7 +111,26 @@ final class Forwarder {
         if (target.equals(engine.node().id())) {
             return here.get();
         }
-        NodeConfig node = roster.current().node(target);
+        return relay(exchange, target).exceptionallyCompose(failure -> {
+            if (!(AlmanacException.unwrap(failure) instanceof Relay.Unanswered)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            if (attemptsLeft == 1 || exchange.request.response().closed()) {
+                throw Relay.unavailable(target);
+            }
+            CompletableFuture<Void> paused = new CompletableFuture<>();
+            exchange.context.owner().setTimer(RECONNECT_MILLIS, _ -> exchange.onLoop(() -> paused.complete(null)));
+            return paused.thenCompose(_ -> attempt(exchange, choice, here, attemptsLeft - 1));
+        });
+    }
+
+    private CompletableFuture<Reply> relay(Exchange exchange, String target) {
+        List<NodeConfig> named = roster.current().named(List.of(target));
+        if (named.isEmpty()) {
+            // It has just been removed, which the engine hears a moment later.
+            return CompletableFuture.failedFuture(new Relay.Unanswered());
+        }
+        NodeConfig node = named.getFirst();
         HttpServerRequest request = exchange.request;
         String uri = request.query() == null ? request.path() : request.path() + "?" + request.query();
         return network.open(
@@ -130,20 +149,7 @@ final class Forwarder {
                                         .start()
                                 : CompletableFuture.<Reply>failedFuture(new Relay.Unanswered()),
                         exchange::onLoop)
-                .thenCompose(reply -> reply)
-                .exceptionallyCompose(failure -> {
-                    if (!(AlmanacException.unwrap(failure) instanceof Relay.Unanswered)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    if (attemptsLeft == 1 || request.response().closed()) {
-                        throw Relay.unavailable(target);
-                    }
-                    CompletableFuture<Void> paused = new CompletableFuture<>();
-                    exchange.context
-                            .owner()
-                            .setTimer(RECONNECT_MILLIS, _ -> exchange.onLoop(() -> paused.complete(null)));
-                    return paused.thenCompose(_ -> attempt(exchange, choice, here, attemptsLeft - 1));
-                });
+                .thenCompose(reply -> reply);
     }
 
     /** Escapes the bytes that a client sent unescaped, which would otherwise be encoded a second time. */
