@@ -4,7 +4,7 @@
 usage: trace.py LOOPS bin/almanac bench capacity …
 
 A spell lasts from a thread's waking until it waits for its sockets again. The long spells' time is divided into running, waiting for
-a core, for the disk or memory, and for a lock or a safepoint. It needs perf, root, and jcmd on the PATH.
+a core (by the thread that had it; "swapper" is an idle core), for the disk or memory, and for a lock or a safepoint. It needs perf, root, and jcmd on the PATH.
 """
 import bisect
 import collections
@@ -64,9 +64,9 @@ state, since, in_futex = {}, {}, {}
 spell, long_spells, running = collections.defaultdict(collections.Counter), collections.defaultdict(list), collections.Counter()
 
 
-def become(tid, now, next_state):
+def become(tid, now, next_state, behind=""):
     if state.get(tid, "idle") != "idle":
-        spell[tid][state[tid]] += now - since[tid]
+        spell[tid]["behind:" + behind if state[tid] == "core" else state[tid]] += now - since[tid]
     if next_state == "idle":
         parts = spell.pop(tid, collections.Counter())
         running[tid] += parts["run"]
@@ -89,7 +89,7 @@ for line in script("switches", "tid,time,event,trace"):
         if int(last) in served + sending:
             become(int(last), now, "core" if how == "R" else "disk" if how == "D" else "lock" if in_futex.get(int(last)) else "idle")
         if int(following) in served + sending:
-            become(int(following), now, "run")
+            become(int(following), now, "run", re.search(r"prev_comm=(\D*?)[-/#]?[\d ]", line)[1])
 
 served = sorted(served, key=running.__getitem__)[-loops:]
 symbols = collections.defaultdict(collections.Counter)
@@ -104,6 +104,6 @@ for phase in range(1, len(ends)):
     words = []
     for label, tids in ("loops", served), ("sender", sending):
         spells = [parts for tid in tids for _, end, parts in long_spells[tid] if ends[phase - 1] < end <= ends[phase]]
-        words.append(f"{label} {len(spells)}: " + " ".join(f"{part} {1000 * seconds:.0f}" for part, seconds in sum(spells, collections.Counter()).most_common()))
+        words.append(f"{label} {len(spells)}: " + " ".join(f"{part} {1000 * seconds:.0f}" for part, seconds in sum(spells, collections.Counter()).most_common(5) if seconds > 0.005))
     print(f"spells {names[phase]} {ends[phase] - ends[phase - 1]:.0f} s;", "; ".join(words) + " ms;", *(f"{name} {count}" for name, count in symbols[phase].most_common(9) if count > 9))
 sys.exit(bench.wait())

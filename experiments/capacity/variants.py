@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Passes on the output of trace.py, and before each phase changes how the threads are scheduled.
+
+usage: trace.py … | variants.py VARIANT…
+
+A variant is some of these letters: l, the event loops get turns of 100 µs; b, the node's bulk threads get 3 ms; i, they get
+SCHED_IDLE; s, the generator's senders get 100 µs. Any other letter changes nothing.
+"""
+import ctypes
+import os
+import pathlib
+import struct
+import subprocess
+import sys
+
+SCHED_SETATTR = 314
+
+
+def schedule(pid, names, micros, policy=os.SCHED_OTHER):
+    for task in pathlib.Path(f"/proc/{pid}").glob("task/*"):
+        try:
+            if (task / "comm").read_text().startswith(names):
+                nice = os.getpriority(os.PRIO_PROCESS, int(task.name))
+                ctypes.CDLL(None).syscall(SCHED_SETATTR, int(task.name), struct.pack("IIQiIQQQ", 48, policy, 0, nice, 0, 1000 * micros, 0, 0), 0)
+        except OSError:
+            pass
+
+
+variants, variant = iter(sys.argv[1:]), ""
+for line in sys.stdin:
+    print(variant if " hot p50 " in line else "", line, end="", flush=True)
+    if line.startswith("cluster"):
+        folder = line.split()[-1]
+    if line.startswith("warm_up "):
+        node = int(subprocess.check_output(["pgrep", "-f", f"{folder}/cluster.json serve-1"]))
+        generator = pathlib.Path(f"/proc/{node}/stat").read_text().split()[3]
+    if " hot p50 " in line:
+        variant = next(variants, "-")
+        schedule(node, "vert.x-eventloo", 100 if "l" in variant else 200)
+        schedule(node, ("cold-scan", "copy-download", "compute"), 3000 if "b" in variant else 200, os.SCHED_IDLE if "i" in variant else os.SCHED_OTHER)
+        schedule(generator, "bench-lookups", 100 if "s" in variant else 0)
