@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows from this node's copies, for its own clients and for other nodes. Tasks only, but for {@link #light}. */
@@ -252,14 +253,20 @@ final class OwnCopies {
         return budget.inTurn(
                 charge.tenant(),
                 () -> read(table, minVersion, (copy, view, stale) -> {
+                    boolean isCold = isCold(copy);
                     SlicedLookup sliced = new SlicedLookup(
                             node.scheduler(),
                             (some, most) ->
-                                    finish(table, view, node.compute(() -> Found.in(view, some, most)), most, charge),
+                                    finish(table, view, inBulk(isCold, () -> Found.in(view, some, most)), most, charge),
                             keys,
-                            node.sizes().sliceBytes());
+                            Math.min(node.sizes().sliceBytes(), isCold ? Limits.LIGHT_BYTES : Integer.MAX_VALUE));
                     return admit.test(sliced.measure()) ? answer(copy, view, stale, sliced.copy()) : null;
                 }));
+    }
+
+    /** The threads that compute are so few that one tenant's waits for the disk would take them all. The disk's are many, and so get smaller slices. */
+    private Found inBulk(boolean isCold, Supplier<Found> read) {
+        return isCold ? node.await(disk.readElsewhere(true, read)) : node.compute(read);
     }
 
     /** The rows that a whole view has for some keys, unless they hold too many bytes, or else what another has of them. */

@@ -232,6 +232,23 @@ class ScarceMemoryTest {
         });
     }
 
+    @Test
+    void heavyLookupWaitsForTheDiskOnTheThreadsThatAreThereForThat() {
+        Scene.large(scene -> {
+            Machine node = withRoomForOne(scene);
+            lookUp(scene, node, TABLE, FIRST, 4);
+            Keys many =
+                    Keys.of(IntStream.range(0, 3000).mapToObj(row -> "k" + row).toList());
+            for (TableName table : List.of(TABLE, OTHER)) {
+                int before = node.disk.readsElsewhere;
+                Answer answer = scene.outside.await(
+                        node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(table, many, 1, 2000))));
+                assertThat(answer.rows().cells(39)).containsExactly(FIRST);
+                assertThat(node.disk.readsElsewhere > before).isEqualTo(table.equals(OTHER));
+            }
+        });
+    }
+
     private static Machine withRoomForOne(Scene scene) {
         Machine node = scene.cluster.machine("serve-1");
         scene.replace("", file(40, FIRST));
