@@ -75,11 +75,11 @@ class ColleaguesTest {
 
     @Test
     void exportReplacesALaterUploadOnlyIfItsUserSaysSo() throws Exception {
-        Table table = cluster.client().table("acme/overtaken");
+        Table table = cluster.client().table("acme/outdated");
         table.replace(Csv.of(PRICES));
         table.merge(Csv.of("sku,price\nd,4\n"));
-        almanac.write("overtaken.v1.csv", "sku,price\na,10\nb,20\nc,30\n");
-        String upload = "upload acme/overtaken overtaken.v1.csv";
+        almanac.write("outdated.v1.csv", "sku,price\na,10\nb,20\nc,30\n");
+        String upload = "upload acme/outdated outdated.v1.csv";
 
         assertThat(almanac.ok(upload + " --dry-run").err()).contains("--base 1");
         almanac.runOnTerminal(upload, "").expect(Exit.CONFLICT);
