@@ -71,7 +71,7 @@ final class Merges {
 
     List<Run> dueInline(List<Run> runs) {
         List<Run> due = Tiers.due(free(runs), node.sizes().inlineMergeBytes());
-        return Slice.bitsFor(Run.layers(due), Long.MAX_VALUE) == 0 ? due : List.of();
+        return due.isEmpty() || Slice.bitsFor(Run.layers(due), Long.MAX_VALUE) == 0 ? due : List.of();
     }
 
     /** The runs are set aside at once. The merges begin when the table's generation is known, unless that is 0. */

@@ -83,6 +83,10 @@ public final class Decoder {
 
     public <T> List<T> list(Function<Decoder, T> element) {
         int count = count();
+        if (count == 0 || count == 1) {
+            // As are most of a snapshot's lists, of which each copy reads dozens for a commit.
+            return count == 0 ? List.of() : List.of(element.apply(this));
+        }
         List<T> values = new ArrayList<>(Math.min(count, 1024));
         for (int index = 0; index < count; index++) {
             values.add(element.apply(this));

@@ -32,16 +32,16 @@ public record FileSet(List<FileRef> files) {
 
     public long rows() {
         long rows = 0;
-        for (FileRef file : files) {
-            rows += file.rows();
+        for (int index = 0; index < files.size(); index++) {
+            rows += files.get(index).rows();
         }
         return rows;
     }
 
     public long bytes() {
         long bytes = 0;
-        for (FileRef file : files) {
-            bytes += file.length();
+        for (int index = 0; index < files.size(); index++) {
+            bytes += files.get(index).length();
         }
         return bytes;
     }

@@ -8,8 +8,8 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.readers.options.StrictText;
 import java.io.ByteArrayInputStream;
-import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.channels.Channels;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +31,7 @@ import tools.jackson.core.json.JsonFactory;
 final class StrictJson {
     private static final int MAX_DEPTH = 8;
     private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
+    private static final int DECODED_BYTES = 8 << 10;
     private static final int VALUE_BYTES = 120;
     private static final int MAX_ITEMS = Math.max(Limits.KEYS_PER_LOOKUP, Limits.EDITS_PER_BATCH);
 
@@ -84,8 +85,11 @@ final class StrictJson {
     /** An empty body reads as null. */
     static @Nullable Object parse(byte[] body) {
         int start = Arrays.equals(body, 0, Math.min(body.length, MARK.length), MARK, 0, MARK.length) ? MARK.length : 0;
-        Reader json =
-                new InputStreamReader(new ByteArrayInputStream(body, start, body.length - start), UTF_8.newDecoder());
+        // An InputStreamReader would take 8 KB for each edit.
+        Reader json = Channels.newReader(
+                Channels.newChannel(new ByteArrayInputStream(body, start, body.length - start)),
+                UTF_8.newDecoder(),
+                Math.min(body.length, DECODED_BYTES));
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
             Object value = parser.nextToken() == null ? null : new StrictJson(parser).value(0);
             if (parser.nextToken() != null) {
