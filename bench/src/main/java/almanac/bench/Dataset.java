@@ -151,17 +151,24 @@ final class Dataset {
     }
 
     /**
-     * A row for an edit to write. An edit that agreed with a night's file would end once a later one moved on, so there no
-     * cell is one that any file has for the key.
+     * A row for an edit to write. An edit that agreed with a night's file, or with one that is sent twice in a row, would end
+     * once a later one moved on. So there no cell is one that any file has for the key.
      */
     long editedRow(int table, int key, long randomBits) {
         Nights nights = nightsOf(table);
         for (long bits = randomBits; ; bits = mix(bits)) {
             long row = Row.of(bits, isWide(table));
-            if (nights == null || !agrees(row, firstRow(table, key), nights.mostChanges())) {
+            boolean mayEnd = nights != null
+                    ? agrees(row, firstRow(table, key), nights.mostChanges())
+                    : table != HOT && (agrees(row, fileRow(table, key, 0)) || agrees(row, fileRow(table, key, 1)));
+            if (!mayEnd) {
                 return row;
             }
         }
+    }
+
+    private static boolean agrees(long row, long ofFile) {
+        return ofFile != Row.ABSENT && Row.shareACell(row, ofFile);
     }
 
     private static boolean agrees(long row, long first, int mostChanges) {
