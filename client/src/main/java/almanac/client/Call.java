@@ -162,6 +162,11 @@ final class Call {
         return turn;
     }
 
+    /** Whether it is a part, and another of its upload has been saved since then. */
+    boolean hasCompanySince(long nanos) {
+        return crew != null && crew.hasSavedSince(nanos);
+    }
+
     /** Whether its key is new with this call, and not the caller's. */
     boolean hasMadeKey() {
         return madeKey != null && headers.getOrDefault(IDEMPOTENCY_KEY, "").startsWith(madeKey);

@@ -85,6 +85,10 @@ final class Crew {
         return takeNow(bytes, hasLeft, tried);
     }
 
+    synchronized boolean hasSavedSince(long nanos) {
+        return lastSaved.values().stream().anyMatch(turn -> turn.startNanos + turn.savedInNanos - nanos > 0);
+    }
+
     private synchronized void end(Turn turn, boolean isSaved) {
         inHand.remove(turn);
         if (isSaved && turn.isTrial) {

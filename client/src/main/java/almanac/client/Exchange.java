@@ -39,11 +39,12 @@ final class Exchange {
 
     private final Transport transport;
     private final Call call;
-    private final long deadlineNanos;
+    private final long allowedNanos;
     private final List<HttpNode> tried = new ArrayList<>();
     private final List<Attempt> open = new ArrayList<>();
     private final Set<HttpNode> tooSmall = new HashSet<>();
     private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+    private long deadlineNanos;
     private long patienceNanos;
     private long readPatienceNanos;
     private long lastSentNanos;
@@ -61,7 +62,8 @@ final class Exchange {
     Exchange(Transport transport, Call call, ClientOptions options) {
         this.transport = transport;
         this.call = call;
-        this.deadlineNanos = System.nanoTime() + options.deadline().toNanos();
+        this.allowedNanos = options.deadline().toNanos();
+        this.deadlineNanos = System.nanoTime() + allowedNanos;
         this.patienceNanos = options.patience().toNanos();
         this.readPatienceNanos = HttpNode.STALLED_FACTOR * patienceNanos;
     }
@@ -262,6 +264,10 @@ final class Exchange {
         }
         mayHaveLanded = true;
         retryAfter(response.problem(), response.retryAfterNanos());
+        if (last.code().equals("too_many_requests") && call.hasCompanySince(deadlineNanos - allowedNanos)) {
+            // Its own upload's other parts are taking the room, and they will end.
+            deadlineNanos = System.nanoTime() + allowedNanos;
+        }
         // Seconds won't empty a disk, nor bring a version that two copies have already waited for.
         if (last.code().equals("storage_full")
                 || last.code().equals("table_damaged")

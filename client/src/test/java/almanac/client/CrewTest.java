@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,15 +23,18 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class CrewTest {
     private static final Answer SAVED = Answer.ok("{'part': 1}");
+    private static final int CROWDED_PART = 99;
     private static final Csv PART = Csv.of("k\na\n");
     private static final Duration PATIENCE = Duration.ofMillis(300);
 
     private final AtomicReference<Answer> firstAnswers = new AtomicReference<>(SAVED);
     private final AtomicReference<Answer> opening = new AtomicReference<>(SAVED);
-    private final FakeHttpNode first = new FakeHttpNode(request -> firstAnswers.get());
-    private final FakeHttpNode second = new FakeHttpNode(request -> SAVED);
+    private final AtomicReference<Supplier<Answer>> crowded = new AtomicReference<>(() -> SAVED);
+    private final FakeHttpNode first = new FakeHttpNode(request -> unlessCrowded(request, firstAnswers.get()));
+    private final FakeHttpNode second = new FakeHttpNode(request -> unlessCrowded(request, SAVED));
     private final FakeHttpNode entry =
             new FakeHttpNode(request -> request.method().equals("POST") ? opening.get() : SAVED);
+    private Duration deadline = ClientOptions.DEFAULT.deadline();
 
     @AfterEach
     void stop() {
@@ -149,6 +153,23 @@ class CrewTest {
         assertThat(turns.get(0).isOverdue(0)).as("while another is leaving").isFalse();
     }
 
+    @Test
+    void partThatFindsNoRoomOutlastsItsDeadlineWhileOthersAreSaved() {
+        deadline = Duration.ofSeconds(5);
+        Upload upload = reaching(List.of(first, second), Duration.ofSeconds(4));
+        long endNanos = System.nanoTime() + deadline.plusSeconds(1).toNanos();
+        crowded.set(() -> {
+            upload.putPart(1, PART);
+            return System.nanoTime() - endNanos < 0 ? Answer.error(429, "too_many_requests") : SAVED;
+        });
+
+        assertThat(upload.putPart(CROWDED_PART, PART).required("part").asLong()).isOne();
+    }
+
+    private Answer unlessCrowded(FakeHttpNode.Request request, Answer usual) {
+        return request.target().endsWith("/" + CROWDED_PART) ? crowded.get().get() : usual;
+    }
+
     private void costsOnePart(Answer fault) {
         Upload upload = reachingBoth();
         firstAnswers.set(fault);
@@ -186,7 +207,7 @@ class CrewTest {
         opening.set(Answer.ok("{'upload': 'u'}")
                 .with("Almanac-Builders", String.join(",", urls))
                 .with("Almanac-Node", entrysOwnUrl.apply(entry.url().toString())));
-        return Almanac.connect(List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(patience))
+        return Almanac.connect(List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(patience).withDeadline(deadline))
                 .table("acme/prices")
                 .openUpload(UploadOptions.DEFAULT);
     }

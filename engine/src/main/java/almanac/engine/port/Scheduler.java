@@ -57,6 +57,14 @@ public interface Scheduler {
         return await(compute(work));
     }
 
+    /**
+     * Runs work that is likely to be short, and that somebody waits for. Until it has proved long, what it and its tasks
+     * {@link #compute} doesn't queue behind other work. Tasks only.
+     */
+    default <T> T favouring(Supplier<T> work) {
+        return work.get();
+    }
+
     default void sleep(long millis) {
         await(timer(millis));
     }

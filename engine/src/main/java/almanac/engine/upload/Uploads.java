@@ -345,7 +345,7 @@ public final class Uploads {
     /** Opens the upload and sees it to its end. Under a key that has an outcome, that is the end of an earlier upload. */
     private Outcome.Ended attempt(
             Upload draft, Supplier<@Nullable SmallFile> small, Function<UploadWorkflow, Outcome> work) {
-        return log.inSlot(draft.table(), () -> openAndRun(draft, small.get(), work));
+        return log.inSlot(draft.table(), () -> node.scheduler().favouring(() -> openAndRun(draft, small.get(), work)));
     }
 
     private Outcome.Ended openAndRun(Upload draft, @Nullable SmallFile small, Function<UploadWorkflow, Outcome> work) {

@@ -99,6 +99,8 @@ final class CsvSource implements RowParser.Source {
 
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
+        // Otherwise the start of each part of a large upload would be parsed among the small ones.
+        small &= part == 1;
         Header top = requireNonNull(header);
         RowReader.Columns columns = new RowReader.Columns(top, Places.of(top.names(), schema, layout));
         ChunkQueue<T> pipeline = new ChunkQueue<>(

@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import almanac.engine.admit.PartLine;
 import almanac.engine.Engine;
 import almanac.engine.Tables;
 import almanac.engine.admit.Budget;
@@ -18,10 +19,12 @@ final class Capacity {
 
     private final Engine engine;
     private final long stallMillis;
+    private final PartLine parts;
 
     Capacity(Engine engine, long stallMillis) {
         this.engine = engine;
         this.stallMillis = stallMillis;
+        this.parts = new PartLine(engine.node().scheduler(), engine.budget());
     }
 
     /** Threads for parsing and rendering what is too large for an event loop. */
@@ -40,6 +43,10 @@ final class Capacity {
 
     Tables tables() {
         return engine.tables();
+    }
+
+    PartLine parts() {
+        return parts;
     }
 
     Budget budget() {

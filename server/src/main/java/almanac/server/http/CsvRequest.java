@@ -44,6 +44,13 @@ final class CsvRequest {
         return CheckedBody.of(file, ofFile, workers);
     }
 
+    /** About what the {@link #body} will be charged. A compressed one also holds what it unzips to. */
+    static long bytesWhileRead(Exchange exchange) {
+        long length = exchange.contentLength();
+        long sentBytes = length < 0 ? StreamedBody.LEAST_HELD_BYTES : Math.min(length, StreamedBody.LEAST_HELD_BYTES);
+        return compression(exchange) == Encoding.Compression.NONE ? sentBytes : 3 * sentBytes;
+    }
+
     private static Body asSent(Exchange exchange) {
         Body body = new StreamedBody(exchange);
         return exchange.request.headers().contains(RecordsBody.HEADER)

@@ -74,6 +74,11 @@ final class StreamedBody implements Body {
         whole = comesUnasked ? new CompletableFuture<>() : null;
     }
 
+    /** The most that a request holds before anyone reads its body. */
+    static long bytesWhileUnread(Exchange exchange) {
+        return exchange.contentLength() < 0 ? PAUSED_BYTES : Math.min(exchange.contentLength(), PAUSED_BYTES);
+    }
+
     static AlmanacException cut() {
         return ErrorCode.REQUEST_TIMEOUT.because("The body was cut short. Send the request again.");
     }

@@ -225,8 +225,12 @@ final class UploadRoutes {
         Encoding encoding = CsvRequest.encoding(exchange);
         long uploadBytes = uploadBytes(exchange);
         Body body = CsvRequest.body(exchange, part);
+        long unreadBytes = StreamedBody.bytesWhileUnread(exchange);
+        long heldBytes = CsvRequest.bytesWhileRead(exchange);
+        Supplier<Long> save =
+                () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding, uploadBytes);
         return exchange.run(
-                () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding, uploadBytes),
+                () -> exchange.capacity.parts().inTurn(table.tenant(), upload, unreadBytes, heldBytes, exchange.request::isEnded, save),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskScheduler implements Scheduler {
 
+    /** Favoured work has proved long once it has computed for this long. A file of a few megabytes takes less. */
+    private static final long FAVOUR_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The nanoseconds that the current task's work has left of that. */
+    private static final ScopedValue<AtomicLong> FAVOUR = ScopedValue.newInstance();
+
     private final ReentrantLock turn = new ReentrantLock();
     private final ScheduledThreadPoolExecutor timers;
     private final ExecutorService workers;
+    private final ExecutorService favouredWorkers;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Troubles troubles = new Troubles(this::monotonicMillis);
@@ -44,15 +52,21 @@ public final class TaskScheduler implements Scheduler {
                 1, Thread.ofPlatform().daemon().name("timers").factory());
         timers.setRemoveOnCancelPolicy(true);
         workers = Executors.newFixedThreadPool(workerThreads, threads);
+        favouredWorkers = Executors.newFixedThreadPool(
+                workerThreads, Thread.ofPlatform().daemon().name("favoured-", 1).factory());
     }
 
     @Override
     public <T> CompletableFuture<T> spawn(Supplier<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        AtomicLong favour = favour();
         Thread.startVirtualThread(() -> {
             turn.lock();
             try {
-                result.complete(task.get());
+                result.complete(
+                        favour == null
+                                ? task.get()
+                                : ScopedValue.where(FAVOUR, favour).call(task::get));
             } catch (RuntimeException | Error e) {
                 result.completeExceptionally(e);
             } finally {
@@ -81,7 +95,30 @@ public final class TaskScheduler implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> compute(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, workers);
+        AtomicLong favour = favour();
+        if (favour == null) {
+            return CompletableFuture.supplyAsync(work, workers);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long startNanos = System.nanoTime();
+                    try {
+                        return work.get();
+                    } finally {
+                        favour.addAndGet(startNanos - System.nanoTime());
+                    }
+                },
+                favouredWorkers);
+    }
+
+    @Override
+    public <T> T favouring(Supplier<T> work) {
+        return ScopedValue.where(FAVOUR, new AtomicLong(FAVOUR_NANOS)).call(work::get);
+    }
+
+    /** Null unless the current task is favoured still. */
+    private static @Nullable AtomicLong favour() {
+        return FAVOUR.isBound() && FAVOUR.get().get() > 0 ? FAVOUR.get() : null;
     }
 
     @Override

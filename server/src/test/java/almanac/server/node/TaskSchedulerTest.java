@@ -2,6 +2,7 @@ package almanac.server.node;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.format.bytes.CorruptFileException;
@@ -12,11 +13,43 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TaskSchedulerTest {
+    @Test
+    void favouredWorkAndItsTasksComputeWhileAllWorkersAreTaken() throws Exception {
+        TaskScheduler scheduler = new TaskScheduler(1);
+        CompletableFuture<Boolean> longWork = new CompletableFuture<>();
+        CompletableFuture<Boolean> taking = scheduler.compute(longWork::join);
+
+        CompletableFuture<Integer> favoured = scheduler.spawn(() -> scheduler.favouring(() ->
+                scheduler.computed(() -> 1) + scheduler.await(scheduler.spawn(() -> scheduler.computed(() -> 2)))));
+
+        assertThat(favoured.get(60, TimeUnit.SECONDS)).isEqualTo(3);
+        longWork.complete(true);
+        assertThat(taking.join()).isTrue();
+    }
+
+    @Test
+    void favouredWorkThatProvesLongJoinsTheRest() {
+        TaskScheduler scheduler = new TaskScheduler(1);
+        Thread worker = scheduler.compute(Thread::currentThread).join();
+
+        Thread later = scheduler
+                .spawn(() -> scheduler.favouring(() -> {
+                    scheduler.await(scheduler.compute(
+                            () -> scheduler.timer(600).thenApply(_ -> true).join()));
+                    return scheduler.computed(Thread::currentThread);
+                }))
+                .join();
+
+        assertThat(later).isEqualTo(worker);
+    }
+
     @Test
     void mappedPageThatCannotBeReadIsDamage(@TempDir Path folder) throws IOException {
         TaskScheduler scheduler = new TaskScheduler(1);
