@@ -207,7 +207,10 @@ class CrewTest {
         opening.set(Answer.ok("{'upload': 'u'}")
                 .with("Almanac-Builders", String.join(",", urls))
                 .with("Almanac-Node", entrysOwnUrl.apply(entry.url().toString())));
-        return Almanac.connect(List.of(entry.url()), "token", ClientOptions.DEFAULT.withPatience(patience).withDeadline(deadline))
+        return Almanac.connect(
+                        List.of(entry.url()),
+                        "token",
+                        ClientOptions.DEFAULT.withPatience(patience).withDeadline(deadline))
                 .table("acme/prices")
                 .openUpload(UploadOptions.DEFAULT);
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,10 +137,16 @@ final class Spread {
 
     /** Whether a live node still lacks a file, and has started or ended a fetch since that time. */
     boolean isProgressingSince(long millis) {
+        return progressingSince(millis).findAny().isPresent();
+    }
+
+    /** The nodes of which that holds. */
+    Stream<String> progressingSince(long millis) {
         return holders.values().stream()
-                .anyMatch(holder -> !(holder.unasked.isEmpty() && holder.receiving.isEmpty())
+                .filter(holder -> !(holder.unasked.isEmpty() && holder.receiving.isEmpty())
                         && isLive.test(holder.id)
-                        && holder.progressMillis >= millis);
+                        && holder.progressMillis >= millis)
+                .map(holder -> holder.id);
     }
 
     /** Forgets what is outstanding, so that a node that was waited for once isn't waited for again. */

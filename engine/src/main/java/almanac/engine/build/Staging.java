@@ -1,7 +1,5 @@
 package almanac.engine.build;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.copy.StagedFiles.Index;
@@ -135,13 +133,29 @@ public final class Staging {
                 }
             }
             awaitIndexes(() -> asked.entrySet().stream()
-                    .filter(holder ->
-                            requireNonNull(indexing.get(holder.getKey())).getNow(false))
+                    .filter(holder -> hasIndexed(holder.getKey()))
                     .map(Map.Entry::getValue)
                     .reduce(StripeSet.NONE, StripeSet::union)
                     .isAll());
         } while (findRoom(FileLayer.of(set)));
         indexDeadline = Math.min(indexDeadline, node.nowMillis() + STALL_MILLIS + 2 * (node.nowMillis() - startMillis));
+        if (asked.values().stream().noneMatch(StripeSet::isAll)) {
+            leaveLateShards(node.holders().sharding(table, set.shards()));
+        }
+    }
+
+    /** A holder that is late with its shards answers through the others, so it is awaited only briefly once most have theirs. */
+    private void leaveLateShards(Sharding sharding) {
+        BooleanSupplier mostHave = () -> sharding.isTrueOfMost(this::hasIndexed);
+        awaitIndexes(mostHave);
+        if (mostHave.getAsBoolean()) {
+            indexDeadline = Math.min(indexDeadline, node.nowMillis() + BRIEF_MILLIS);
+        }
+    }
+
+    private boolean hasIndexed(String holder) {
+        CompletableFuture<Boolean> reply = indexing.get(holder);
+        return reply != null && reply.getNow(false);
     }
 
     /** Gives the file other holders beside those that had no room for it, and says whether it did. Throws 507 if it fits nowhere. */
@@ -209,14 +223,24 @@ public final class Staging {
 
     private void await(long slackMillis) {
         long deadline = node.nowMillis() + slackMillis + bytes / BYTES_PER_MILLI;
-        BooleanSupplier over = () ->
-                spreads().stream().noneMatch(spread -> spread.isProgressingSince(node.nowMillis() - STALL_MILLIS));
+        BooleanSupplier over = this::hasFetchedEnough;
         while (!ended.awaitUntil(node.scheduler(), over, 100) && node.nowMillis() < deadline) {
             dispatch();
         }
         spreads().forEach(Spread::giveUp);
         awaitIndexes(() -> false);
         indexing.clear();
+    }
+
+    /** The few who still lack some of their shards' rows fetch those with the index. */
+    private boolean hasFetchedEnough() {
+        long sinceMillis = node.nowMillis() - STALL_MILLIS;
+        Set<String> fetching = teams.values().stream()
+                .flatMap(team -> team.progressingSince(sinceMillis))
+                .collect(Collectors.toSet());
+        return !whole.isProgressingSince(sinceMillis)
+                && (fetching.isEmpty()
+                        || node.holders().sharding(table, shards).isTrueOfMost(holder -> !fetching.contains(holder)));
     }
 
     private void awaitIndexes(BooleanSupplier isEnough) {

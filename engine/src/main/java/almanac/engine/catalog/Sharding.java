@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -93,6 +94,12 @@ public record Sharding(List<List<String>> shards) {
                 .filter(shard -> holdersOf(shard).contains(node))
                 .boxed()
                 .toList();
+    }
+
+    /** Whether most holders of every shard pass the test. */
+    public boolean isTrueOfMost(Predicate<String> test) {
+        return shards.stream()
+                .allMatch(holders -> 2 * holders.stream().filter(test).count() > holders.size());
     }
 
     public Sharding with(int shard, List<String> holders) {

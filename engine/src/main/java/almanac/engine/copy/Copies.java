@@ -90,7 +90,13 @@ public final class Copies {
         this.hot = new HotFiles(scheduler, disk.memory(), copies.all());
         this.cached = new CachedRows(disk.memory().rows());
         Loads loads = new Loads(
-                files, freshness, awaited, hot, new Damage(scheduler, catalog, files.store()), settings.cacheBytes());
+                files,
+                freshness,
+                awaited,
+                hot,
+                new Damage(scheduler, catalog, files.store()),
+                settings.cacheBytes(),
+                this::loadShards);
         this.dormancy = new Dormancy(disk, files, copies, standstills);
         this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads, dormancy);
         this.reshares = new Reshares(catalog, copies, files, follower);
@@ -310,6 +316,10 @@ public final class Copies {
                         .limit(MOST_STUCK)
                         .map(TableName::toString)
                         .toList());
+    }
+
+    private void loadShards(Copy copy) {
+        reshares.begin(copy);
     }
 
     private void tidy() {

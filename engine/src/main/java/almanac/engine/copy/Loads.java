@@ -7,6 +7,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
 import almanac.engine.task.Permits;
+import java.util.function.Consumer;
 
 /** Runs a copy's {@link PropagationWorkflow} again and again, until the copy is where it should be. Tasks only. */
 final class Loads {
@@ -31,12 +32,21 @@ final class Loads {
     private final AwaitedVersions awaited;
     private final HotFiles hot;
     private final Damage damage;
+    private final Consumer<Copy> loadShards;
     private final Permits firstLoads;
 
     /** How many copies may {@link PropagationWorkflow#readAhead} at once. */
     final int mostReadAhead;
 
-    Loads(CopyFiles files, Freshness freshness, AwaitedVersions awaited, HotFiles hot, Damage damage, long cacheBytes) {
+    Loads(
+            CopyFiles files,
+            Freshness freshness,
+            AwaitedVersions awaited,
+            HotFiles hot,
+            Damage damage,
+            long cacheBytes,
+            Consumer<Copy> loadShards) {
+        this.loadShards = loadShards;
         this.scheduler = files.scheduler();
         this.files = files;
         this.freshness = freshness;
@@ -75,7 +85,11 @@ final class Loads {
         return copy.wanted == null
                 || scheduler.troubles().attempt(TROUBLE, copy.name, () -> {
                     try {
-                        begin(copy).run();
+                        PropagationWorkflow workflow = begin(copy);
+                        workflow.run();
+                        if (workflow.hasPutOffShards()) {
+                            loadShards.accept(copy);
+                        }
                         awaited.published(copy);
                     } catch (RuntimeException e) {
                         noteFailure(copy, e);

@@ -7,6 +7,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
 import almanac.format.bytes.Address;
@@ -63,6 +64,7 @@ final class PropagationWorkflow {
     private byte[] fresh = new byte[0];
 
     private @Nullable Plan plan;
+    private boolean putsOffShards;
 
     /** {@code baseBytes} is null if the copy has that base already. */
     private record Plan(Table table, byte @Nullable [] baseBytes) {}
@@ -93,9 +95,8 @@ final class PropagationWorkflow {
         RowSet set = table.base().file().rowSet();
         IndexedRows heldRows = held == null ? null : held.view().rows();
         boolean isSameSet = heldRows != null && heldRows.set().equals(set);
-        StripeSet stripes = set.isEmpty() || (isSameSet && !takesShare)
-                ? StripeSet.NONE
-                : from.share().of(copy.name, set);
+        StripeSet stripes =
+                set.isEmpty() || (isSameSet && !takesShare) ? StripeSet.NONE : stripesToLoad(table, isSameSet);
         // Edits never wait for other shards of the same file: see Reshares.
         boolean bringsRows = !set.isEmpty()
                 && (!isSameSet
@@ -145,6 +146,24 @@ final class PropagationWorkflow {
             from.share().keepForLaggards(copy.name, heldRows, generation);
         }
         publish(base, view, files);
+    }
+
+    /** Whether the copy has moved on without its shards of a new file, which {@link Reshares} must then load. */
+    boolean hasPutOffShards() {
+        return putsOffShards;
+    }
+
+    /** A copy that is late with its shards asks their other holders meanwhile, so that it holds up neither the file nor the edits. */
+    private StripeSet stripesToLoad(Table table, boolean isSameSet) {
+        RowSet set = table.base().file().rowSet();
+        StripeSet own = from.share().of(copy.name, set);
+        putsOffShards = held != null
+                && !isSameSet
+                && !own.isEmpty()
+                && !own.isAll()
+                && !sets.isOpen(set, own)
+                && from.elsewhere().areHeld(FileRows.Source.of(copy.name, table), own);
+        return putsOffShards ? StripeSet.NONE : own;
     }
 
     /** For an empty copy with a few bytes, all in packs, fetches them with no task, and says so: {@link #run} won't wait for the store. */

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a copy other shards of its file when its placement changes. They are loaded beside the copy, which meanwhile answers and
+ * Gives a copy other shards of its file when its placement changes, or when it has moved to a new file without them.
+ * They are loaded beside the copy, which meanwhile answers and
  * follows the edits with those that it has. Tasks only.
  */
 final class Reshares {
@@ -48,10 +49,16 @@ final class Reshares {
             Copy copy = key.startsWith(Placement.FAMILY.prefix())
                     ? copies.get(TableName.parse(key.substring(key.indexOf('/') + 1)))
                     : null;
-            if (copy != null && running.add(copy)) {
-                scheduler.start(TROUBLE, () -> run(copy));
+            if (copy != null) {
+                begin(copy);
             }
         });
+    }
+
+    void begin(Copy copy) {
+        if (running.add(copy)) {
+            scheduler.start(TROUBLE, () -> run(copy));
+        }
     }
 
     /** The tables of which the disk has no room for this node's new share. */

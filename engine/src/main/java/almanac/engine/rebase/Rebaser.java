@@ -327,8 +327,9 @@ public final class Rebaser {
             if (partitionBits > 0
                     || (objects != null
                             && bytes > (long) FEW_SLICES * node.sizes().sliceBytes())) {
-                List<String> live = node.holders().sharding(name, shards).holders().stream()
-                        .filter(node.members()::isLive)
+                List<String> holders = node.holders().sharding(name, shards).holders();
+                List<String> live = holders.stream()
+                        .filter(holder -> node.members().isPromptAmong(holder, holders))
                         .toList();
                 // One more than a holder works on, so that it doesn't idle while a reply travels.
                 Collections.nCopies(isPractice ? 1 : RebaseHost.AT_ONCE + 1, live)

@@ -1,6 +1,7 @@
 package almanac.engine.storage;
 
 import almanac.engine.catalog.Sharding;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
@@ -211,6 +212,28 @@ public final class FileRows {
         hosts.noteOpen(source.table());
     }
 
+    /** Whether some holder answers for each of these shards now. */
+    public boolean areHeld(Source source, StripeSet stripes) {
+        Source held = new Source(source.table(), source.seed(), source.file(), /* mayOpen= */ false);
+        List<Integer> shards = stripes.shards(source.file().shards());
+        try {
+            Tasks.forEach(
+                    scheduler, shards.size(), HOSTS_AT_ONCE, index -> touch(held, shards.get(index), Lane.PROMPT));
+            return true;
+        } catch (AlmanacException unheld) {
+            return false;
+        }
+    }
+
+    private void touch(Source source, int shard, Lane lane) {
+        hosts.ask(
+                source,
+                shard,
+                StripeSet.ofShard(shard, source.file().shards()),
+                subject -> new RowSetHost.Find(subject, NO_KEYS, false, 0),
+                lane);
+    }
+
     /** Waits until a builder has opened the shards that have no live copy. That may take too long for a step in the workspace. */
     public void openIfUnheld(Source source) {
         if (source.file().rowSet().isEmpty()) {
@@ -219,12 +242,7 @@ public final class FileRows {
         for (Sharding.Team team : hosts.teamsOf(source)) {
             int shard = team.shards().getFirst();
             if (hosts.mayBeUnopened(source, shard)) {
-                hosts.ask(
-                        source,
-                        shard,
-                        StripeSet.ofShard(shard, source.file().shards()),
-                        subject -> new RowSetHost.Find(subject, NO_KEYS, false, 0),
-                        Lane.BULK);
+                touch(source, shard, Lane.BULK);
             }
         }
     }

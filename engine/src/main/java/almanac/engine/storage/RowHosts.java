@@ -16,6 +16,7 @@ import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,6 +114,7 @@ public final class RowHosts {
         List<String> hosts = new ArrayList<>(holdersOf(source, shard));
         hosts.removeIf(host -> !members.isLive(host));
         Collections.rotate(hosts, turn++);
+        hosts.sort(Comparator.comparing(members::isSlow));
         boolean isPrompt = lane == Lane.PROMPT;
         return scheduler.await(Hedged.first(
                         scheduler,
@@ -127,6 +129,7 @@ public final class RowHosts {
         if (host.equals(self)
                 || !(call instanceof RowSetHost.Find find)
                 || find.isNumbered()
+                || find.keys().count() == 0
                 || find.keys().count() > RowSetHost.FEW_KEYS) {
             return calls.send(host, call, PROMPT_MILLIS);
         }

@@ -30,6 +30,7 @@ final class Cluster {
     final Network network;
     final FakePointers pointers;
     final FakeObjects objects;
+    final List<Member> members;
     final List<Machine> machines;
 
     /** Null while the store is one whole, like a bucket. Nodes take it in when they start. */
@@ -40,6 +41,11 @@ final class Cluster {
 
     /** Returns once all nodes are ready. */
     Cluster(Life outside, Settings settings, int rowsPerChunk) {
+        this(outside, settings, rowsPerChunk, MEMBERS);
+    }
+
+    Cluster(Life outside, Settings settings, int rowsPerChunk, List<Member> members) {
+        this.members = members;
         this.outside = outside;
         this.world = outside.world;
         this.settings = settings;
@@ -47,7 +53,7 @@ final class Cluster {
         network = new Network(world);
         pointers = new FakePointers(world, network);
         objects = new FakeObjects(world, network);
-        machines = MEMBERS.stream().map(member -> new Machine(this, member)).toList();
+        machines = members.stream().map(member -> new Machine(this, member)).toList();
         machines.forEach(Machine::start);
         within(5000, "all nodes are ready", () -> machines.stream().allMatch(machine -> machine.engine.isReady()));
     }
@@ -69,7 +75,7 @@ final class Cluster {
     }
 
     List<Machine> in(String zone) {
-        return MEMBERS.stream()
+        return members.stream()
                 .filter(member -> member.zone().equals(zone))
                 .map(member -> machine(member.id()))
                 .toList();
@@ -77,7 +83,7 @@ final class Cluster {
 
     /** The nodes and the two stores. */
     List<String> endpoints() {
-        return Stream.concat(MEMBERS.stream().map(Member::id), Stream.of(Network.STORE, Network.POINTER))
+        return Stream.concat(members.stream().map(Member::id), Stream.of(Network.STORE, Network.POINTER))
                 .toList();
     }
 

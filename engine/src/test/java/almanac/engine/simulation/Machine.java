@@ -62,7 +62,7 @@ final class Machine {
         Peers peers = (to, message, timeoutMillis) -> send(started, cluster.machine(to), message, timeoutMillis);
         Node node = Node.of(
                 id,
-                Cluster.MEMBERS,
+                cluster.members,
                 cluster.settings,
                 started,
                 store,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.Engine;
 import almanac.engine.Tables;
 import almanac.engine.catalog.Placement;
+import almanac.engine.cluster.Member;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
@@ -47,6 +48,8 @@ final class Scene {
     /** No file fits into a pack, and no merge into a commit. */
     private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000, 20);
 
+    private static final Settings.Sizes NIGHTLY = new Settings.Sizes(100, 100, 2000, 4000, 3000, 3000, 20_000, 20);
+
     interface OpenUpload {
         /** Sends the file and commits it. */
         UploadResult finish();
@@ -61,9 +64,9 @@ final class Scene {
     /** Where requests go. */
     Machine front;
 
-    private Scene(Life outside, Settings settings, int rowsPerChunk) {
+    private Scene(Life outside, Settings settings, int rowsPerChunk, List<Member> members) {
         this.outside = outside;
-        cluster = new Cluster(outside, settings, rowsPerChunk);
+        cluster = new Cluster(outside, settings, rowsPerChunk, members);
         network = cluster.network;
         auditor = new Auditor(cluster);
         ledger = auditor.ledger(TABLE);
@@ -87,7 +90,16 @@ final class Scene {
 
     /** With sizes that put a thousand rows into a dozen row files, and a short history. */
     static void nightly(Consumer<Scene> script) {
-        play(SHORT_HISTORY_MILLIS, new Settings.Sizes(100, 100, 2000, 4000, 3000, 3000, 20_000, 20), 50, script);
+        play(SHORT_HISTORY_MILLIS, NIGHTLY, 50, script);
+    }
+
+    /** The same with a fourth serving node, so that three copies leave each only some shards. */
+    static void wide(Consumer<Scene> script) {
+        Settings settings = settings(SHORT_HISTORY_MILLIS, SHORT_HISTORY_MILLIS, NIGHTLY);
+        List<Member> members = Stream.concat(
+                        Cluster.MEMBERS.stream(), Stream.of(new Member("serve-4", List.of(Role.SERVE), "b")))
+                .toList();
+        World.run(1, outside -> script.accept(new Scene(outside, settings, 50, members)));
     }
 
     /** With such sizes, at which a few hundred edits are many, and the default history. */
@@ -110,7 +122,12 @@ final class Scene {
 
     private static void play(
             long historyMillis, long undoMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
-        Settings settings = new Settings(
+        Settings settings = settings(historyMillis, undoMillis, sizes);
+        World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerChunk, Cluster.MEMBERS)));
+    }
+
+    private static Settings settings(long historyMillis, long undoMillis, Settings.Sizes sizes) {
+        return new Settings(
                 7,
                 historyMillis,
                 undoMillis,
@@ -123,7 +140,6 @@ final class Scene {
                 Placement.DEFAULT.copies(),
                 null,
                 Terms.OnClash.EDIT);
-        World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerChunk)));
     }
 
     static void assertRefused(ErrorCode code, Runnable request) {

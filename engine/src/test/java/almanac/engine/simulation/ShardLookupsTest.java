@@ -129,6 +129,34 @@ class ShardLookupsTest {
     }
 
     @Test
+    void aHolderThatIsLateWithItsShardsHoldsUpNeitherTheReplaceNorEditsAndLoadsThemLater() {
+        Scene.wide(scene -> {
+            load(scene, 3);
+            Machine late = scene.cluster.machine("serve-1");
+            Network.Hold fetches = scene.network.holdRequests(
+                    message -> message.from().equals(late.id) && message.what().contains("base/"));
+            long startMillis = scene.cluster.world.nowMillis();
+
+            scene.replace("", file(ROWS, "second"));
+            long version = scene.put("k199", "a=put");
+
+            Answer answer = lookup(scene, late, version, keys(0, 200));
+            assertThat(scene.cluster.world.nowMillis() - startMillis).isLessThan(5000);
+            assertThat(answer.copy()).isEqualTo(late.id);
+            assertThat(valuesOf(answer)).endsWith("second", "put").containsOnly("put", "second");
+            assertThat(fetches.count()).isPositive();
+
+            fetches.release();
+            scene.outside.sleep(10_000);
+            String own = keyIn(scene, sharding(scene).shardsOf(late.id).getFirst());
+            scene.cluster.with(Role.SERVE).stream()
+                    .filter(other -> !other.equals(late))
+                    .forEach(Machine::crash);
+            assertThat(valuesOf(lookup(scene, late, version, List.of(own)))).containsExactly("second");
+        });
+    }
+
+    @Test
     void aNodeThatIsCutOffFromAHolderForwardsToOneThatIsNot() {
         Scene.nightly(scene -> {
             load(scene, 1);

@@ -1,9 +1,9 @@
 package almanac.server.http;
 
-import almanac.engine.admit.PartLine;
 import almanac.engine.Engine;
 import almanac.engine.Tables;
 import almanac.engine.admit.Budget;
+import almanac.engine.admit.PartLine;
 import almanac.engine.tenant.Tokens;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
