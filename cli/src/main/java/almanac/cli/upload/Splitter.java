@@ -2,9 +2,11 @@ package almanac.cli.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.core.Encoding;
 import almanac.engine.core.Limits;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.port.SkippedLines;
+import almanac.format.bytes.Encoder;
 import almanac.readers.csv.Header;
 import almanac.readers.csv.HeaderSearch;
 import almanac.readers.csv.RecordCutter;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Splitter implements AutoCloseable {
     private static final int LARGEST_READ_BYTES = 256 << 10;
+    private static final int LARGEST_GZIP_BYTES = 4 << 20;
 
     private final InputStream source;
     private final TextInput text;
@@ -32,6 +35,7 @@ final class Splitter implements AutoCloseable {
     private final int readBytes;
     private final Header header;
     private final RecordCutter cutter;
+    private final boolean isGzip;
     private final boolean isVerbatim;
     private long offset;
     private int parts;
@@ -47,6 +51,7 @@ final class Splitter implements AutoCloseable {
         this.source = source;
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
+        this.isGzip = dialect.encoding().compression() == Encoding.Compression.GZIP;
         Inflaters inflaters = new Inflaters(
                 ForkJoinPool.commonPool(),
                 ForkJoinPool.getCommonPoolParallelism(),
@@ -55,7 +60,7 @@ final class Splitter implements AutoCloseable {
         HeaderSearch search = new HeaderSearch(dialect, 1);
         Header found = null;
         while (found == null) {
-            found = search.add(read(), text.ended());
+            found = search.add(read(null), text.ended());
         }
         // The parts state their layout, so the server will have no doubt about them.
         var _ = found.namesFor(tableColumns);
@@ -76,10 +81,12 @@ final class Splitter implements AutoCloseable {
         if (finished) {
             return null;
         }
+        // Of rows that aren't kept only the length counts, so they may be overwritten.
+        byte[] scratch = canReadAgain && isVerbatim ? new byte[readBytes] : null;
         long skipped = 0;
         while (!text.ended() && !cutter.overflowed() && skipped + cutter.readyBytes() < partBytes) {
-            skipped += canReadAgain && isVerbatim ? cutter.skipReady() : 0;
-            cutter.add(read(), text.ended());
+            skipped += scratch != null ? cutter.skipReady() : 0;
+            cutter.add(read(scratch), text.ended());
         }
         // An endless row goes to the server, to be refused there with its line. It ends in a byte that the source
         // lacks.
@@ -90,7 +97,7 @@ final class Splitter implements AutoCloseable {
         finished = text.ended() || isEndless;
         List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
         long bytes = skipped + rows.stream().mapToLong(Slice::length).sum();
-        return bytes == 0 && parts > 0 ? null : part(canReadAgain && isVerbatim && !isEndless ? null : rows, bytes);
+        return bytes == 0 && parts > 0 ? null : part(scratch != null && !isEndless ? null : rows, bytes);
     }
 
     /** Whether the parts' rows are the source's own bytes. */
@@ -117,10 +124,25 @@ final class Splitter implements AutoCloseable {
                 .getBytes(UTF_8);
     }
 
-    private Slice read() throws IOException {
+    /** Cuts fall where reads end. How much gzip gives at a time depends on its threads, so that is evened out. */
+    private Slice read(byte @Nullable [] scratch) throws IOException {
+        long end = text.bytes() + readBytes;
+        Slice next = poll(readBytes, scratch);
+        if (!isGzip || text.bytes() == end) {
+            return next;
+        }
+        Encoder joined = new Encoder(readBytes).raw(next.array(), next.from(), next.length());
+        while (text.bytes() < end && !text.ended()) {
+            next = poll((int) (end - text.bytes()), null);
+            joined.raw(next.array(), next.from(), next.length());
+        }
+        return new Slice(joined.array(), 0, joined.size());
+    }
+
+    private Slice poll(int mostBytes, byte @Nullable [] scratch) throws IOException {
         Slice next;
-        while (text.hasRoom() || (next = text.poll(readBytes)) == null) {
-            byte[] piece = new byte[readBytes];
+        while (text.hasRoom() || (next = text.poll(mostBytes)) == null) {
+            byte[] piece = scratch != null ? scratch : new byte[isGzip ? gzipBytes() : readBytes];
             int length = source.readNBytes(piece, 0, piece.length);
             sourceBytes += length;
             text.feed(length == piece.length ? piece : Arrays.copyOf(piece, length));
@@ -129,6 +151,11 @@ final class Splitter implements AutoCloseable {
         textBytes += next.length();
         expansion = (double) textBytes / Math.max(1, sourceBytes);
         return next;
+    }
+
+    /** This thread alone inflates the block that straddles two pieces, so they should be few. */
+    private int gzipBytes() {
+        return Math.clamp(sourceBytes / 4, readBytes, LARGEST_GZIP_BYTES);
     }
 
     @Override

@@ -94,6 +94,21 @@ class SplitterTest {
         }
     }
 
+    /** How much is inflated at a time depends on the threads, which differ in the run that takes an upload up. */
+    @Test
+    void gzipIsCutWhereItsTextWouldBe() throws IOException {
+        byte[] bytes = (TOP + rows(new Random(7)).repeat(24)).getBytes(UTF_8);
+        try (Splitter plain = splitter(bytes, false);
+                Splitter zipped = splitter(gzip(bytes), true)) {
+            for (Part part; (part = plain.next(false)) != null; ) {
+                Part same = zipped.next(false);
+                assertThat(same).extracting(Part::rowBytes).isEqualTo(part.rowBytes());
+                assertThat(text(same)).isEqualTo(text(part));
+            }
+            assertThat(zipped.next(false)).isNull();
+        }
+    }
+
     @Test
     void anEndlessRowFollowsTheRowsThatWereNotKept() throws IOException {
         byte[] bytes =
