@@ -89,3 +89,39 @@ remove_old_builds() {
     grep -qsFf - /proc/[0-9]*/cmdline <<<"$old" || rm -rf "$old"
   done
 }
+
+# Adds to $options what lets Java map an upload's classes, parsed and linked, from the user's cache. An archive fits one
+# build and one Java. Without one, this process lists its classes, and they are archived after it. See journal/senders.md.
+use_class_archive() {
+  local folder=${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}} fit
+  # Java reads these characters in a path as a list or a pattern.
+  [[ $folder == /* && $folder != *[:%]* ]] || return 0
+  fit=$(stat -Lc '%n %s %Y' "$lib"/almanac-*.jar "$JAVA_HOME/lib/modules" 2>&1 | sha256sum) || return 0
+  local archive=$folder/almanac/upload-${fit:0:16}
+  if [[ -O $archive.jsa ]]; then
+    options+=("-XX:SharedArchiveFile=$archive.jsa" '-Xlog:cds*=off,aot*=off:stderr')
+  elif (umask 077 && mkdir -p "$folder/almanac" && [[ -O $folder/almanac ]] && : >"$archive.$$") 2>/dev/null; then
+    (archive_classes_later "$archive" </dev/null &>/dev/null &)
+    options+=("-XX:DumpLoadedClassList=$archive.$$")
+  fi
+}
+
+archive_classes_later() {
+  local open
+  # Nobody is to wait for it at a pipe, a lock or a mount.
+  for open in /proc/self/fd/*; do
+    open=${open##*/}
+    ((open < 3)) || exec {open}>&-
+  done
+  cd /
+  tail -f -s 0.2 --pid=$$ /dev/null || true
+  # A run that got no outcome lacks most of the classes.
+  if grep -qF 'Outcome$Committed' "$1.$$" && exec 9<"${1%/*}" && flock -n 9 && [[ ! -e $1.jsa ]]; then
+    ls -t "${1%-*}"-*.jsa | tail -n +3 | xargs -rd '\n' rm -f || true
+    find "${1%/*}" -name 'upload-*' ! -name '*.jsa' -mtime +0 -delete
+    nice "$JAVA_HOME/bin/java" "${options[@]}" -Xshare:dump -XX:+AOTClassLinking "-XX:SharedClassListFile=$1.$$" \
+      "-XX:SharedArchiveFile=$1.draft" -cp "$lib/almanac-cli.jar" && sync "$1.draft" && mv "$1.draft" "$1.jsa" ||
+      rm -f "$1.draft"
+  fi
+  rm -f "$1.$$"
+}

@@ -24,10 +24,10 @@ import almanac.cli.terminal.Text;
 import almanac.cli.upload.SyncCommand;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
+import almanac.client.Almanac;
 import almanac.client.OutcomeUnknownException;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -112,8 +112,10 @@ public final class Main implements Runnable {
             return;
         }
         // An upload should be sending within half a second. Reading every command's options takes half of that, as does
-        // each of these.
-        Thread.ofPlatform().daemon().start(() -> HttpClient.newHttpClient().shutdownNow());
+        // each of these. A new client opens no connection.
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Almanac.connect("http://localhost", "unused").close());
         Thread.ofPlatform()
                 .daemon()
                 .start(() ->

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP client, made closable on every Java from 17. Thread-safe. */
@@ -21,7 +22,11 @@ final class Connections {
                 .version(HttpClient.Version.HTTP_1_1)
                 .followRedirects(HttpClient.Redirect.NEVER)
                 .connectTimeout(Duration.ofSeconds(2));
-        http = (tls == null ? builder : builder.sslContext(tls)).build();
+        if (tls == null) {
+            // Empty ones leave each connection with its context's own.
+            builder.sslParameters(new SSLParameters());
+        }
+        http = builder.sslContext(tls == null ? DefaultTls.whenNeeded() : tls).build();
     }
 
     /**
