@@ -39,6 +39,11 @@ interface Content {
     interface Seekable extends Content {
         Reading open(long from, long to) throws IOException;
 
+        /** As {@link #open(long, long)}, for a reader that is done with each piece when it asks for the next. */
+        default Reading scan(long from, long to) throws IOException {
+            return open(from, to);
+        }
+
         @Override
         default Reading open() throws IOException {
             return open(0, length());

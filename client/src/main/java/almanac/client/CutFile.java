@@ -152,7 +152,7 @@ final class CutFile {
         if (unsent.isPresent()) {
             return unsent.get();
         }
-        ExecutorService threads = Executors.newFixedThreadPool(upload.partsAtOnce());
+        ExecutorService threads = Executors.newFixedThreadPool(upload.plainPartsAtOnce());
         try {
             CompletionService<JsonTree> saved = new ExecutorCompletionService<>(threads);
             for (int index = 0; index < parts.size(); index++) {

@@ -66,7 +66,8 @@ final class Cuts {
             @Override
             public OptionalInt crc32c() {
                 CRC32C crc = new CRC32C();
-                try (Reading reading = open()) {
+                crc.update(top);
+                try (Reading reading = file.scan(from, to)) {
                     for (ByteBuffer piece; (piece = reading.next()) != null; ) {
                         crc.update(piece);
                     }

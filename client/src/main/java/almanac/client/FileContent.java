@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A file as it was when the call began. One that is written to afterwards may be half old and half new. */
@@ -43,6 +44,17 @@ final class FileContent implements Content.Seekable {
 
     @Override
     public Reading open(long from, long to) throws IOException {
+        return read(from, to, ByteBuffer::allocate);
+    }
+
+    /** One buffer stays in the processor's cache, and is zeroed only once. */
+    @Override
+    public Reading scan(long from, long to) throws IOException {
+        ByteBuffer only = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, to - from));
+        return read(from, to, bytes -> only.clear().limit(bytes));
+    }
+
+    private Reading read(long from, long to, IntFunction<ByteBuffer> buffers) throws IOException {
         requireUnchanged();
         FileChannel channel = FileChannel.open(file);
         return new Reading() {
@@ -53,7 +65,7 @@ final class FileContent implements Content.Seekable {
                 if (left == 0) {
                     return null;
                 }
-                ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, left));
+                ByteBuffer piece = buffers.apply((int) Math.min(PIECE_BYTES, left));
                 if (channel.read(piece, to - left) <= 0) {
                     throw changed();
                 }

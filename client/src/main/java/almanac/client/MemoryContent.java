@@ -10,8 +10,10 @@ import java.util.zip.CRC32C;
 /** Bytes in memory, which are sent without being copied. */
 final class MemoryContent implements Content.Seekable {
     private final List<ByteBuffer> pieces = new ArrayList<>();
+    private final long length;
 
     MemoryContent(List<ByteBuffer> buffers) {
+        this.length = buffers.stream().mapToLong(ByteBuffer::remaining).sum();
         for (ByteBuffer buffer : buffers) {
             for (int at = buffer.position(), length; at < buffer.limit(); at += length) {
                 length = Math.min(PIECE_BYTES, buffer.limit() - at);
@@ -22,7 +24,7 @@ final class MemoryContent implements Content.Seekable {
 
     @Override
     public long length() {
-        return pieces.stream().mapToLong(ByteBuffer::remaining).sum();
+        return length;
     }
 
     @Override

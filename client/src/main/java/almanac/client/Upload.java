@@ -14,6 +14,9 @@ public final class Upload {
     private static final int PARTS_A_BUILDER = 10;
     private static final int LEAVING_A_BUILDER = 2;
 
+    /** A large builder nearby takes in about as many while it saves one. */
+    private static final int FEWEST_PARTS = 24;
+
     /** One connection seldom fills a link. */
     private static final int FEWEST_LEAVING = 8;
 
@@ -49,6 +52,11 @@ public final class Upload {
     /** So many parts of some tens of megabytes keep the cluster's builders busy. A part spends most of its time waiting to be saved. */
     public int partsAtOnce() {
         return PARTS_A_BUILDER * Math.max(1, builders);
+    }
+
+    /** The same for uncompressed CSV. Only a few such parts leave at a time, so more of them don't crowd a small builder. */
+    public int plainPartsAtOnce() {
+        return Math.max(FEWEST_PARTS, partsAtOnce());
     }
 
     /** Says about how large all parts will be, uncompressed. A large new table is then live sooner. */

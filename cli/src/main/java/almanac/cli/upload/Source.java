@@ -119,7 +119,12 @@ final class Source implements AutoCloseable {
         return name;
     }
 
-    InputStream stream() {
+    /** From the start. A pipe has only one. */
+    InputStream stream() throws IOException {
+        if (file != null) {
+            stream.close();
+            stream = new PushbackInputStream(new ReadAhead(file), MAGIC_BYTES);
+        }
         return stream;
     }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class Transfer implements InParts {
 
         int atOnce(Upload upload, boolean areHeld) {
             long fitting = areHeld ? Math.max(1, roomBytes() / partBytes - 1) : Integer.MAX_VALUE;
-            return parallel != null ? parallel : (int) Math.min(upload.partsAtOnce(), fitting);
+            return parallel != null ? parallel : (int) Math.min(upload.plainPartsAtOnce(), fitting);
         }
     }
 
@@ -207,8 +208,8 @@ final class Transfer implements InParts {
             Path file = source.path();
             lines.note(number, () -> Part.countLines(file, part.offset(), rowBytes));
         } else {
-            long rowLines = Part.countLines(part.rows());
-            lines.note(number, () -> rowLines);
+            // This thread unzips and cuts, which sets the pace.
+            lines.note(number, CompletableFuture.completedFuture(part.rows()).thenApplyAsync(Part::countLines)::join);
         }
         Csv body = body(part, rowBytes);
         return needed ? () -> upload.putPart(number, body) : () -> meter.skip(rowBytes);

@@ -85,7 +85,7 @@ public final class UploadCommand extends TableCommand {
     @Option(
             names = "--parallel",
             paramLabel = "N",
-            description = "Parts in flight at once. Default: 10 for each builder.")
+            description = "Parts in flight at once. Default: 10 for each builder, and of one file at least 24.")
     @Nullable
     Integer parallel;
 
