@@ -24,6 +24,12 @@ final class EditWindow implements Lines.Width {
     /** After so long without harm it opens wide, or it would hold back the backlog of the next election. */
     private static final long CALM_MILLIS = 5000;
 
+    /** About 2,000 edits. */
+    private static final double RECENT_BYTES = 2 << 20;
+
+    /** Of the recent edits, those of tenants that were not quiet. */
+    private double busyShare;
+
     private long bytes = WIDEST_BYTES;
     private long narrowedAtMillis = Long.MIN_VALUE;
     private double meanMillis;
@@ -50,6 +56,11 @@ final class EditWindow implements Lines.Width {
         bytes = Math.min(WIDEST_BYTES, bytes + editBytes / 8);
     }
 
+    @Override
+    public void ended(long editBytes, boolean wasQuiet) {
+        busyShare += ((wasQuiet ? 0 : 1) - busyShare) * Math.min(1, editBytes / RECENT_BYTES);
+    }
+
     /** An edit that began before the last narrowing says nothing new. */
     @Override
     public void observe(long startMillis, long endMillis, LongSupplier busiest) {
@@ -64,11 +75,21 @@ final class EditWindow implements Lines.Width {
             long mostBytes = busiest.getAsLong();
             if (mostBytes > LEAST_BYTES) {
                 long fittingBytes = Math.min(mostBytes, bytes) * slowMillis / Math.max(millis, slowMillis);
-                bytes = Math.max(LEAST_BYTES, fittingBytes * 3 / 4);
+                bytes = Math.max(leastBytes(millis, slowMillis), fittingBytes * 3 / 4);
             }
             narrowedAtMillis = endMillis;
             meanMillis = slowMillis;
         }
+    }
+
+    /**
+     * While most edits are quiet tenants', the cause may well be another, such as a slow node. A fixed window would then let fewer edits
+     * pass the slower they are, so it keeps room for about 3,000 a second.
+     */
+    private long leastBytes(long millis, long slowMillis) {
+        return busyShare > 0.5
+                ? LEAST_BYTES
+                : Math.min(WIDEST_BYTES, 2 * LEAST_BYTES * Math.max(millis, slowMillis) / slowMillis);
     }
 
     /** The fastest quiet edit of this span and the one before. */

@@ -26,6 +26,8 @@ final class Lines {
         /** Work has ended while more of its tenant's was waiting. */
         default void passed(long weight) {}
 
+        default void ended(long weight, boolean wasQuiet) {}
+
         /** A quiet tenant's work has succeeded. {@code busiest} is the most that any tenant has under way. */
         default void observe(long startMillis, long endMillis, LongSupplier busiest) {}
     }
@@ -94,6 +96,7 @@ final class Lines {
             underWay += work.weight();
             boolean wasQuiet = isQuiet();
             work.outcome().whenComplete((_, failure) -> {
+                width.ended(work.weight(), wasQuiet);
                 if (wasQuiet && failure == null && isQuiet()) {
                     width.observe(startMillis, clockMillis.getAsLong(), Lines.this::busiest);
                 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -72,6 +73,25 @@ class EditWindowTest {
         after(1_000_000, this::flood);
         run();
         assertThat(flooded).isGreaterThan(8900 * (SECONDS - 1));
+    }
+
+    @Test
+    void busyTenantIsNotHeldBackWhenCommitsTurnSlowForAll() {
+        List<Long> busyMillis = new ArrayList<>();
+        sendQuietEdits();
+        for (long micros = 0; micros < (SECONDS - 1) * 1_000_000L; micros += 2500) {
+            after(micros, () -> {
+                Edit edit = edit("busy");
+                edit.outcome().thenRun(() -> busyMillis.add(nowMillis() - edit.sinceMillis()));
+                committer.accept(edit);
+            });
+        }
+        after(5_000_000, () -> answerMicros = 300_000);
+
+        run();
+
+        assertThat(busyMillis.size()).isEqualTo(400 * (SECONDS - 1));
+        assertThat(Collections.max(busyMillis)).isLessThan(400);
     }
 
     @Test
