@@ -102,6 +102,7 @@ final class HedgingNodes {
 
         private long patienceMillis = FIRST_PATIENCE_MILLIS;
         private long pauseMillis = FIRST_PAUSE_MILLIS;
+        private @Nullable Future<?> next;
         private boolean done;
 
         Exchange(Request request, Consumer<Reply> listener) {
@@ -110,23 +111,34 @@ final class HedgingNodes {
         }
 
         void attempt(HttpNode node) {
-            Future<?> hedge = loop.schedule(() -> silent(node), patienceMillis, TimeUnit.MILLISECONDS);
+            plan(() -> silent(node), patienceMillis);
             if (!open.add(node)) {
                 return;
             }
             node.send(request, reply -> {
                 open.remove(node);
-                boolean isLatest = hedge.cancel(false);
                 if (done) {
                     return;
                 }
                 if (!reply.isOpen() || System.nanoTime() - startNanos > DEADLINE_NANOS) {
                     done = true;
+                    callOffNext();
                     listener.accept(reply);
-                } else if (isLatest) {
+                } else {
                     failed(node, reply);
                 }
             });
+        }
+
+        private void plan(Runnable step, long millis) {
+            callOffNext();
+            next = loop.schedule(step, millis, TimeUnit.MILLISECONDS);
+        }
+
+        private void callOffNext() {
+            if (next != null) {
+                next.cancel(false);
+            }
         }
 
         private void silent(HttpNode node) {
@@ -144,7 +156,7 @@ final class HedgingNodes {
                 away.add(node);
                 suspect(node);
             }
-            loop.schedule(() -> attemptBeside(node), pauseMillis, TimeUnit.MILLISECONDS);
+            plan(() -> attemptBeside(node), pauseMillis);
             pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
         }
 
