@@ -66,6 +66,8 @@ public final class Elders {
     /** The first that a token was vouched for, so that none reads the tables of a later tenant with the same name. */
     private final Map<String, Long> tenantGenerations = new HashMap<>();
 
+    private @Nullable Long othersHadOneAtMillis;
+
     public Elders(Node node, Tokens tokens, Revocations revocations) {
         this.node = node;
         this.catalog = node.catalog();
@@ -87,9 +89,15 @@ public final class Elders {
         });
     }
 
-    /** Whether this node has no map, and others have. */
+    /**
+     * Whether this node still has no map, well after others were found to have one. When all start together, some get theirs
+     * a moment sooner, and lookups would only hold up this node's loading. Ask again and again.
+     */
     public boolean standIn() {
-        return isStranded() && ask(new Locate(null, 0), wholeMaps("")) != null;
+        if (othersHadOneAtMillis == null && !catalog.servesLookups() && ask(new Locate(null, 0), wholeMaps("")) != null) {
+            othersHadOneAtMillis = node.nowMillis();
+        }
+        return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis);
     }
 
     /** As {@link Tokens#authenticate}, for a caller that only looks keys up. */
@@ -125,7 +133,11 @@ public final class Elders {
     }
 
     private boolean isStranded() {
-        return !catalog.servesLookups() && node.nowMillis() - startMillis > PATIENCE_MILLIS;
+        return lacksMapSince(startMillis);
+    }
+
+    private boolean lacksMapSince(long millis) {
+        return !catalog.servesLookups() && node.nowMillis() - millis > PATIENCE_MILLIS;
     }
 
     private List<String> wholeMaps(String table) {

@@ -18,6 +18,7 @@ import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,25 @@ class StrandedNodesTest {
             assertThat(stranded.engine.isReady()).isFalse();
             TableName absent = new TableName(TABLE.tenant(), "absent");
             assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, stranded, absent, 0));
+        });
+    }
+
+    @Test
+    void takesNoLookupsForBeingAMomentLaterThanOthersAfterAllHaveRestarted() {
+        Scene.small(scene -> {
+            cutAllFromThePointers(scene);
+            scene.cluster.machines.forEach(StrandedNodesTest::restart);
+            scene.outside.sleep(5000);
+            Machine late = scene.cluster.machine("serve-1");
+            BooleanSupplier standsIn = () -> scene.outside.await(late.serve(engine -> engine.elders().standIn()));
+
+            Machine first = scene.cluster.with(Role.COMMIT).getFirst();
+            scene.network.mend(first.id, Network.POINTER);
+            scene.cluster.within(10_000, "one has the map", first.engine::isReady);
+
+            assertThat(standsIn.getAsBoolean()).isFalse();
+            scene.outside.sleep(2500);
+            assertThat(standsIn.getAsBoolean()).isTrue();
         });
     }
 
