@@ -2,11 +2,14 @@ package almanac.engine.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Pointer;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.protocol.Part;
 import almanac.engine.simulation.FakeProof;
 import almanac.engine.tenant.Token;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,10 @@ class WatermarkTest {
 
     @Test
     void keepsNoRows() {
-        watermark.note(step(1, Part.FAMILY.key("1/1"), "secret".getBytes(StandardCharsets.UTF_8)));
+        byte[] row = "secret".getBytes(StandardCharsets.UTF_8);
+        watermark.note(step(1, Part.FAMILY.key("1/1"), row));
+        Pointer selfContained = new Pointer(1, false, FileRef.seal(new Encoder().bytes(row)), 0);
+        watermark.note(step(2, Pointer.FAMILY.key("a/b"), Pointer.FAMILY.encoder().apply(selfContained)));
 
         assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1))
                 .doesNotContain("secret");

@@ -106,6 +106,8 @@ class SlowNodesTest {
             stutter(scene, List.of(builder, scene.cluster.machine(servers.getFirst())), 10_000, () -> true);
 
             assertThat(firsts(scene, Role.BUILD)).doesNotContain(builder.id);
+            assertThat(members(scene).isFitFor(builder.id, 0)).isFalse();
+            assertThat(scene.front.engine.buildersFor(Scene.TABLE)).doesNotContain(builder.id);
             assertThat(members(scene).liveFirst(servers)).endsWith(servers.getFirst());
         });
     }

@@ -5,6 +5,7 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.ServingRun;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -244,6 +245,7 @@ class StrandedNodesTest {
             var oldShelf = Map.copyOf(holder.disk.shelved);
             Machine behind = scene.cluster.machine("build-2");
             scene.isolate(behind);
+            ServingRun firstRun = behind.engine.node().catalog().get(ServingRun.FAMILY, holder.id);
             FakeProof firstHost = holder.proof;
             holder.proof = new FakeProof();
             restart(holder);
@@ -252,15 +254,78 @@ class StrandedNodesTest {
             scene.awaitCopy(holder);
 
             leaveOnly(scene, behind);
+            assertThat(behind.engine.node().catalog().get(ServingRun.FAMILY, holder.id)).isEqualTo(firstRun);
             if (!reachesStore) {
                 scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
             }
             holder.proof = firstHost;
             holder.disk.shelved.putAll(oldShelf);
             holder.start();
-            scene.outside.sleep(20_000);
+            scene.outside.sleep(6000);
 
-            assertThat(Scene.copy(holder, "k0")).isNull();
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, holder, TABLE, 0));
+            assertThat(holder.engine.node().catalog().servesLookups()).isFalse();
+        });
+    }
+
+    @Test
+    void whatWasKeptForAnOutageIsErasedAfterIt() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Machine holder = holder(scene);
+            scene.awaitCopy(holder);
+            scene.cluster.objects.outOfReachOf.add(holder.life);
+            // The lookups keep it awake.
+            scene.cluster.within(5000, "it is kept", () -> Scene.copy(holder, "k0") != null && !holder.disk.shelved.isEmpty());
+
+            scene.cluster.objects.outOfReachOf.clear();
+            scene.outside.sleep(1000);
+            assertThat(holder.disk.shelved).isEmpty();
+        });
+    }
+
+    @Test
+    void borrowsTheNewestMapInReach() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+            holder.crash();
+            scene.outside.sleep(1000);
+            scene.network.cut("build-2", Network.POINTER);
+            scene.outside.sleep(4000);
+            long version = scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+            cutAllFromThePointers(scene);
+
+            holder.start();
+            scene.outside.sleep(6000);
+
+            assertThat(Scene.copy(holder, "k0").version()).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void revocationThatItsLenderHasOnlyHeardOfHoldsFromTheFirstAnswer() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(1000);
+            Machine holder = holder(scene);
+            holder.crash();
+            scene.outside.sleep(1000);
+            Machine lender = scene.cluster.machine("build-2");
+            scene.network.cut(lender.id, Network.POINTER);
+            scene.outside.sleep(4000);
+            RevocationsTest.revoke(scene, token);
+            leaveOnly(scene, lender);
+
+            holder.start();
+            for (int millis = 0; millis < 10_000 && !holder.engine.node().catalog().servesLookups(); millis++) {
+                scene.outside.sleep(1);
+            }
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> authenticate(scene, holder, token.token()));
         });
     }
 

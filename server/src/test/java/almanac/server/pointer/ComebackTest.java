@@ -137,6 +137,21 @@ class ComebackTest {
     }
 
     @Test
+    void pledgesOfAMajorityNameTheTermOfEachSwap() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(2);
+            long term = (long) group.service(0).status().get("term");
+            group.put("key", "value");
+            group.crash(0, 1);
+
+            for (int member = 0; member < 2; member++) {
+                Pledge.Left left = Pledge.leftIn(group.proofs(member)).orElseThrow();
+                assertThat(left.term()).isGreaterThanOrEqualTo(term);
+            }
+        }
+    }
+
+    @Test
     void voterThatKnowsOfALaterRunConfirmsNoEarlierOne() {
         Word self = new Word("a", 7, 1, THREE, Map.of("a", 1L));
 

@@ -49,6 +49,17 @@ class LedgerTest {
     }
 
     @Test
+    void objectThatWasReplacedIsNotMissed() throws IOException {
+        Ledger ledger = restartWith(List.of());
+        Catalog catalog = new Catalog(ledger);
+        Seal second = new Seal("pack/1", 1, 0, 2);
+        catalog.add(new Stored.InFile(new Seal("pack/1", 1, 0, 1), folder), _ -> true);
+        catalog.add(new Stored.InFile(second, folder), _ -> true);
+
+        assertThat(restartWith(List.of(second)).run()).isEqualTo(ledger.run());
+    }
+
+    @Test
     void rebootLeavesNoProof() throws IOException {
         restartWith(List.of()).setWhole(true);
         ProofFolder.of("store-1", folder).forget();
