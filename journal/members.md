@@ -43,7 +43,8 @@ old disks. So one has a more advanced log, which contradicts the choice. A repla
 - A dead voter is removed **before** its successor is added. The usual order is the reverse. Here both orders tolerate no further fault for a moment, but with the dead one gone, a cold start needs no person.
 - A forced start now needs half of an even number of voters, which meets each of their majorities. Before, the way out of two voters with one lost was to edit the file.
 
-Shrinking the group when there is no spare would let three voters survive a loss and then a restart. It was left out: five would become three unasked, and tolerate fewer old disks.
+With no spare, three voters shrink to two once the third is overdue. Those two had to sync each swap anyway, and now a reboot of either ends in a cold start, which one old disk can't mislead.
+The price is the rarer order: if one of the two is then lost for good and the third returns, a person must force the start. Five never shrink, since fewer would hold each swap.
 
 ## Stores (invariants 5 and 7)
 
@@ -77,6 +78,18 @@ A replaced store node that returns is added like any other, with its disk. Its p
 
 The store's marks are asked of the store nodes of the map that is being checked, unless the node knows later members. That view is used for the check alone, and isn't saved.
 Each cold start sets both epochs to its first revision, which leaps when swaps may be lost, so no epoch is used twice. A retired id is never given out again, and its node refuses to work.
+
+## What still needs a person
+
+Both cases are a reboot beside a node that is lost and not yet replaced. Say A has rebooted, B has lived on and C is away. B may have been cut off while A and C confirmed a write, and A's disk may be from before it.
+Nothing on A or B tells that from the harmless case, so going on could lose the write.
+
+| Way out | Why not |
+|---|---|
+| A proof on the disk | It rolls back with the disk |
+| B vouches, since it led or followed A closely | It can't know what the other two did in their last moment |
+| Drop C within seconds | Each restart or short partition would change the members, and a store's change copies data |
+| Shrink three stores to two, like the voters | It would be safe, and would bound the window where there is no fourth. Not built: each return would be a change of the list |
 
 ## When not to act
 

@@ -25,6 +25,7 @@ logs name no later run of any of them. Uncommitted entries count, since a voter 
 Members that all came back from before a cold start would confirm each other. So the store must know of no later era, as for a cold start.
 
 A restart of all processes now resumes the group, where it was a cold start. Resuming only when a member is away was the first idea, but members start one after another, so the first two would have resumed anyway.
+A log that ended within a change of voters at first gave no comeback, so a kill during a lost member's removal needed a person. That was needless: a majority of *both* lists confirms it, and any later entry needs one of the new list.
 A log names its voters' addresses, so a pledge is void once one has changed.
 
 ### The model

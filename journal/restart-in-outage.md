@@ -21,8 +21,21 @@ the feed must first give a whole map, which passes the usual checks of its histo
 
 With only the store down, the node could have taken the pointer service's own map on the strength of its proof, and be ready. But its cluster.json may name another store by now, and it could then write there.
 
-**Stale marks.** Each process that passes a barrier logs a new run before it loads a copy, and a watermark counts only if the newest map in reach names its run and era. So with no other node in reach it doesn't count.
-One case remains: the node ran on another host, came back with its disk rolled back, and reaches only nodes that were cut off before that run. It then answers as those nodes do, labelled stale.
+## Stale marks
+
+At first a watermark counted if the newest map in reach named its run. That left a wrong answer: the node runs on another host, comes back with its disk rolled back, and reaches only nodes that were cut off before that run.
+To them and to it, this looks exactly like a plain outage. So the later run must leave a trace wherever the next process will look.
+
+| | |
+|---|---|
+| It tells a majority of the mirrors | When all serving nodes restart, no majority has lived on. And a reboot would wait for nodes that it doesn't need |
+| It waits out a lease on the old mark | A clock would decide, and each reboot would wait |
+| **It notes the old run's end in the store, and then in the map** | Chosen. A start needs both anyway, and a majority of either can deny an end |
+
+Processes that hand the watermark on share a run, so a restart writes nothing, and a reboot leaves one byte for good. The lender asks the store and passes a barrier at once, and the first answer counts.
+The price is that a process which restarts while *both* are down only forwards, and that a rebooted node waits until the store can take one put.
+
+The first test of this passed without the fix, since it peeked at the copy and never looked a key up. [Breaking the code](#do-the-tests-notice) showed that.
 
 ## The bytes
 
@@ -33,3 +46,12 @@ A process that dies sooner than that leaves only its dormant copies.
 
 The first version kept only copies that were at their pointers, and passed the simulation. Under the checker only the quiet tables answered: a busy table's last commit lands just before the store goes,
 and no copy can fetch it. Such a copy is now kept as it stands. The watermark notes that it stood there, and the note is struck before the copy changes, so an old disk can't bring back an earlier state.
+
+## Do the tests notice?
+
+43 lines of healing were broken one at a time: proofs of all three roles, slow nodes, shedding and the reconciler. The tests of each line's own subject noticed 32. They now notice 41.
+
+| Still unnoticed | Why |
+|---|---|
+| A leader doesn't pledge a commit before it sends it | It also pledges on applying it, microseconds later. Only [the model](proof.md#the-model) has that crash |
+| A borrower doesn't gather revocations before it answers | Its ordinary polls have brought them by then |

@@ -94,7 +94,9 @@ public final class Elders {
      * a moment sooner, and lookups would only hold up this node's loading. Ask again and again.
      */
     public boolean standIn() {
-        if (othersHadOneAtMillis == null && !catalog.servesLookups() && ask(new Locate(null, 0), wholeMaps("")) != null) {
+        if (othersHadOneAtMillis == null
+                && !catalog.servesLookups()
+                && ask(new Locate(null, 0), wholeMaps("")) != null) {
             othersHadOneAtMillis = node.nowMillis();
         }
         return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis);

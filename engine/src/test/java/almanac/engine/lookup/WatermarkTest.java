@@ -46,7 +46,8 @@ class WatermarkTest {
         byte[] row = "secret".getBytes(StandardCharsets.UTF_8);
         watermark.note(step(1, Part.FAMILY.key("1/1"), row));
         Pointer selfContained = new Pointer(1, false, FileRef.seal(new Encoder().bytes(row)), 0);
-        watermark.note(step(2, Pointer.FAMILY.key("a/b"), Pointer.FAMILY.encoder().apply(selfContained)));
+        watermark.note(
+                step(2, Pointer.FAMILY.key("a/b"), Pointer.FAMILY.encoder().apply(selfContained)));
 
         assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1))
                 .doesNotContain("secret");

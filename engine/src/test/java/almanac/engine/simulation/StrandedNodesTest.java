@@ -52,7 +52,8 @@ class StrandedNodesTest {
             scene.cluster.machines.forEach(StrandedNodesTest::restart);
             scene.outside.sleep(5000);
             Machine late = scene.cluster.machine("serve-1");
-            BooleanSupplier standsIn = () -> scene.outside.await(late.serve(engine -> engine.elders().standIn()));
+            BooleanSupplier standsIn = () ->
+                    scene.outside.await(late.serve(engine -> engine.elders().standIn()));
 
             Machine first = scene.cluster.with(Role.COMMIT).getFirst();
             scene.network.mend(first.id, Network.POINTER);
@@ -254,7 +255,8 @@ class StrandedNodesTest {
             scene.awaitCopy(holder);
 
             leaveOnly(scene, behind);
-            assertThat(behind.engine.node().catalog().get(ServingRun.FAMILY, holder.id)).isEqualTo(firstRun);
+            assertThat(behind.engine.node().catalog().get(ServingRun.FAMILY, holder.id))
+                    .isEqualTo(firstRun);
             if (!reachesStore) {
                 scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
             }
@@ -276,7 +278,8 @@ class StrandedNodesTest {
             scene.awaitCopy(holder);
             scene.cluster.objects.outOfReachOf.add(holder.life);
             // The lookups keep it awake.
-            scene.cluster.within(5000, "it is kept", () -> Scene.copy(holder, "k0") != null && !holder.disk.shelved.isEmpty());
+            scene.cluster.within(
+                    5000, "it is kept", () -> Scene.copy(holder, "k0") != null && !holder.disk.shelved.isEmpty());
 
             scene.cluster.objects.outOfReachOf.clear();
             scene.outside.sleep(1000);
@@ -321,7 +324,9 @@ class StrandedNodesTest {
             leaveOnly(scene, lender);
 
             holder.start();
-            for (int millis = 0; millis < 10_000 && !holder.engine.node().catalog().servesLookups(); millis++) {
+            for (int millis = 0;
+                    millis < 10_000 && !holder.engine.node().catalog().servesLookups();
+                    millis++) {
                 scene.outside.sleep(1);
             }
 
