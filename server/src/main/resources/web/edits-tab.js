@@ -59,12 +59,12 @@ export function editsTab(table, onlyClashes, left) {
         edit.clash && action("Keep", edit.expires ? askHowLong : keep),
         action("Expire", askHowLong),
       );
-    const until = edit.expires && remark(`until ${time(edit.expires)}`);
+    const until = edit.expires && element("p", "muted wrapped slim", `until ${time(edit.expires)}`);
     return editLines(
       table,
       shown,
       [element("div", {}, stateOf(shown), until)],
-      [`${edit.version}`, authorOf(edit), buttons],
+      [`${edit.version}`, element("span", "wrapped slim", authorOf(edit)), buttons],
     );
   };
 

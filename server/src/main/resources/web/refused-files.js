@@ -1,7 +1,7 @@
 // Files that the cluster has refused since the table's last replace. They make no version, so the history lacks them.
 
 import { read } from "./api.js";
-import { notice, plainTable, tableRow } from "./dom.js";
+import { element, notice, plainTable, tableRow } from "./dom.js";
 import { time } from "./format.js";
 import { Latest } from "./latest.js";
 
@@ -20,7 +20,9 @@ export function refusedFiles(table) {
     const lines = (listed.value?.uploads ?? [])
       .filter((sent) => sent.state === "refused" && new Date(sent.time) >= replaced)
       .slice(0, MAX_SHOWN)
-      .map((sent) => tableRow(sent.upload, time(sent.time), sent.token_name, sent.error?.message));
+      .map((sent) =>
+        tableRow(sent.upload, time(sent.time), sent.token_name, element("span", "wrapped", sent.error?.message)),
+      );
     return (
       lines.length > 0 && notice("warn", "Files that were refused", plainTable(["Time", "Sent with", "Why"], lines))
     );
