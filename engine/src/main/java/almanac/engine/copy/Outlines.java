@@ -23,6 +23,9 @@ final class Outlines {
     /** They get one part in so many of the memory that can be held, which covers files of nine times that. */
     private static final int ROOM_PARTS = 16;
 
+    /** The last part in so many of it takes no new ones, since the room changes a little all the time. */
+    private static final int SLACK_PARTS = 8;
+
     /** The index of a smaller file is in one page, which a lookup reads once for all its keys. */
     private static final int LEAST_FILE_BYTES = 32 << 10;
 
@@ -83,10 +86,11 @@ final class Outlines {
     private Plan plan() {
         Plan plan = new Plan(new ArrayList<>(), new LinkedHashSet<>(outlined));
         long room = disk.memory().holdableBytes() / ROOM_PARTS;
+        long slack = room / SLACK_PARTS;
         long readBytes = 0;
         for (Claim claim : claims()) {
             room -= Outline.bytesFor(claim.file().layout());
-            if (room >= 0 && !plan.going().remove(claim.own()) && readBytes < READ_BYTES_A_ROUND) {
+            if (room >= 0 && !plan.going().remove(claim.own()) && room >= slack && readBytes < READ_BYTES_A_ROUND) {
                 plan.coming().add(claim);
                 readBytes += claim.file().layout().recordsOffset();
             }

@@ -33,6 +33,9 @@ final class CopyMemory implements FileMemory {
     /** The same, however small the node. */
     private static final long UNHELD_BYTES = 96 << 20;
 
+    /** With half of that, about a quarter of the rest can be lent. */
+    private static final int LENT_PARTS = 32;
+
     /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
     private static final double UNWRITTEN_SHARE = 0.2;
 
@@ -54,6 +57,10 @@ final class CopyMemory implements FileMemory {
     private final TenantRowCache rows =
             new TenantRowCache(Runtime.getRuntime().maxMemory() / 8, new SecureRandom().nextLong());
     private final AtomicLong heldBytes = new AtomicLong();
+
+    /** Of copies that have been let go of, until the collector frees them. */
+    private final AtomicLong leavingBytes = new AtomicLong();
+
     private final AtomicLong latelyWrittenBytes = new AtomicLong();
     private long mappedBytes;
     private long expectedBytes;
@@ -66,7 +73,9 @@ final class CopyMemory implements FileMemory {
     void noteFree(FreeMemory.Figures free, long promisedBytes) {
         roomBytes = free.bytes() + heldBytes.get();
         hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
-        long ownBytes = roomBytes - promisedBytes;
+        // The system's cache lends their room meanwhile. Otherwise each that is let go of would push out the next.
+        long lentBytes = Math.min(leavingBytes.get(), UNHELD_BYTES / 2 + holdableBytes / LENT_PARTS);
+        long ownBytes = roomBytes + lentBytes - promisedBytes;
         holdableBytes = (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - UNHELD_BYTES));
         latelyWrittenBytes.updateAndGet(bytes -> bytes - bytes / REMEMBERED_LOOKS);
         countMapped(0);
@@ -192,10 +201,10 @@ final class CopyMemory implements FileMemory {
         return copy;
     }
 
-    /** Until the collector frees it, it counts as other processes' memory does. */
     @Override
     public void letGoOfCopy(MemorySegment copy) {
         heldBytes.addAndGet(-copy.byteSize());
+        leavingBytes.addAndGet(copy.byteSize());
     }
 
     @Override
@@ -225,11 +234,14 @@ final class CopyMemory implements FileMemory {
 
     /** Not from the arena's own allocator, whose limit is for the network's buffers. */
     @SuppressWarnings("restricted")
-    private static MemorySegment allocate(long bytes) {
+    private MemorySegment allocate(long bytes) {
         long address = Libc.call(MALLOC, bytes);
         if (address == 0) {
             throw ErrorCode.UNAVAILABLE.because("The system has no memory for a copy.");
         }
-        return MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), _ -> Libc.call(FREE, address));
+        return MemorySegment.ofAddress(address).reinterpret(bytes, Arena.ofAuto(), _ -> {
+            Libc.call(FREE, address);
+            leavingBytes.addAndGet(-bytes);
+        });
     }
 }
