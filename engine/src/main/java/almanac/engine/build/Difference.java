@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -312,16 +313,18 @@ final class Difference {
     }
 
     private List<Key> goneWithoutNumber(Slice slice) {
-        List<Key> standing = unnumbered.in(slice);
-        return standing.isEmpty()
-                ? standing
-                : node.compute(() -> {
-                    Set<Key> gone = new LinkedHashSet<>(standing);
-                    for (Records sent = fresh.around(slice); sent.next(); ) {
-                        gone.remove(new Key(sent.hash(previous.hash()), sent.key()));
-                    }
-                    return List.copyOf(gone);
-                });
+        Stream<Key> standing = unnumbered.in(slice);
+        return node.compute(() -> {
+            Set<Key> gone = new LinkedHashSet<>(standing.toList());
+            long[] hashes = gone.stream().mapToLong(Key::hash).sorted().toArray();
+            for (Records sent = fresh.around(slice); !gone.isEmpty() && sent.next(); ) {
+                long hash = sent.hash(previous.hash());
+                if (Arrays.binarySearch(hashes, hash) >= 0) {
+                    gone.remove(new Key(hash, sent.key()));
+                }
+            }
+            return List.copyOf(gone);
+        });
     }
 
     private void inParallel(int count, IntConsumer work) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * lookup tells one, so it lists them while the next file arrives, as far as there is time and memory. Tasks only.
  */
 final class UnnumberedKeys {
-    private static final int SLICES_AT_ONCE = 2;
+    private static final int SLICES_AT_ONCE = 4;
     private static final int HEAP_BYTES_PER_KEY = 120;
 
     private final Node node;
@@ -66,12 +67,12 @@ final class UnnumberedKeys {
         isStopped = true;
     }
 
-    List<Key> in(Slice slice) {
+    /** Any thread may go through them, once. */
+    Stream<Key> in(Slice slice) {
         Set<Key> around = listedAround(slice.firstHash());
         return around == null
-                ? file.withoutNumber(standingIn(slice))
-                : node.compute(() ->
-                        around.stream().filter(key -> slice.holds(key.hash())).toList());
+                ? file.withoutNumber(standingIn(slice)).stream()
+                : around.stream().filter(key -> slice.holds(key.hash()));
     }
 
     /** How many of some keys that stand in the file have no number. */

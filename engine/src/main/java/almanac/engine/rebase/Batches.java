@@ -44,6 +44,7 @@ final class Batches {
     private final Nearby nearby;
     private final Lane lane;
     private final SliceReader reader;
+    private boolean mayOpen = true;
 
     /** For how many keys the row files are asked at once. It follows what fits in a reply. */
     private int keysAtOnce;
@@ -57,6 +58,11 @@ final class Batches {
         this.lane = lane;
         this.reader = node.slices(table.hash(), nearby, lane);
         this.keysAtOnce = Math.min(keysPerReply(table.base().file()), keysPerReply(replacement.file()));
+    }
+
+    /** For work that can be done without. It then fails sooner than have a builder fetch and index a whole file. */
+    void readOnlyAtHolders() {
+        mayOpen = false;
     }
 
     /**
@@ -85,7 +91,7 @@ final class Batches {
         return batch.early(
                 count == 0
                         ? null
-                        : rows(FileRows.Source.of(name, table), batch.keys.keys(0, count))
+                        : rows(sourceOf(table.base().file()), batch.keys.keys(0, count))
                                 .orElse(null));
     }
 
@@ -158,8 +164,8 @@ final class Batches {
 
     /** Hands a batch to the work on another thread, again and again with more rows, until that returns false. */
     void feed(Batch batch, Predicate<Batch> work) {
-        FileRows.Source old = FileRows.Source.of(name, table);
-        FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
+        FileRows.Source old = sourceOf(table.base().file());
+        FileRows.Source fresh = sourceOf(replacement.file());
         boolean wantsMore = true;
         while (wantsMore && batch.ready() < batch.keys.count()) {
             Rows known = batch.ready() == 0 ? batch.firstOldRows : null;
@@ -240,6 +246,10 @@ final class Batches {
     /** After a failure the files nearby are closed, so nothing may still be reading them. */
     private void awaitEnd(CompletableFuture<?> work) {
         node.await(work.handle((_, _) -> true));
+    }
+
+    private FileRows.Source sourceOf(FileLayer file) {
+        return new FileRows.Source(name, table.snapshot().seed(), file, mayOpen);
     }
 
     private Optional<Rows> rows(FileRows.Source source, Keys keys) {

@@ -258,7 +258,12 @@ public final class Rebaser {
     }
 
     private Batches batches(Table table) {
-        return new Batches(node, name, table, replacement, Nearby.NONE, objects == null ? Lane.PROMPT : Lane.BULK);
+        Batches batches =
+                new Batches(node, name, table, replacement, Nearby.NONE, objects == null ? Lane.PROMPT : Lane.BULK);
+        if (isPractice) {
+            batches.readOnlyAtHolders();
+        }
+        return batches;
     }
 
     private Rebased run(Round first) {
@@ -275,7 +280,7 @@ public final class Rebaser {
 
     private Rebased attempt(Round round) {
         long startMillis = node.nowMillis();
-        if (objects != null) {
+        if (objects != null && !isPractice) {
             node.fileRows().openIfUnheld(FileRows.Source.of(name, round.table()));
         }
         Work work = new Work(round);

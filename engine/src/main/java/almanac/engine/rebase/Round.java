@@ -151,6 +151,9 @@ record Round(
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
         Meetings meetings = new Meetings(table, replacement, soFar, listing, mode);
+        if (mode == Mode.PRACTISE) {
+            batches.readOnlyAtHolders();
+        }
         long keys = 0;
         Deque<Slice> slices = new ArrayDeque<>(partition.split(sliceBits(node.sizes())));
         for (Slice slice = slices.poll(); slice != null; slice = slices.poll()) {
@@ -203,6 +206,7 @@ record Round(
 
     /** What any {@link #isPlainFirst} round on its table needs of a partition, as far as a charge takes it. Tasks only. */
     Map<Slice, Batch.Early> readAhead(Settings.Sizes sizes, Batches batches, int index, Charge charge) {
+        batches.readOnlyAtHolders();
         Map<Slice, Batch.Early> early = new HashMap<>();
         for (Slice slice : new Slice(partitionBits(sizes), index).split(sliceBits(sizes))) {
             Batch.Early batch = batches.early(Run.layers(runs), slice);

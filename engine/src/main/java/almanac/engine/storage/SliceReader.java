@@ -149,7 +149,7 @@ public final class SliceReader {
                     });
                 }
             }
-            int shares = Math.min(inStore.size(), areFew(keys, layer) ? PIECES_AT_ONCE : 1);
+            int shares = Math.min(inStore.size(), areFew(keys, layer, inStore.size()) ? PIECES_AT_ONCE : 1);
             Tasks.forEach(scheduler, shares, PIECES_AT_ONCE, share -> {
                 Values stored = new Values();
                 searches.add(values -> values.addAll(stored));
@@ -164,8 +164,8 @@ public final class SliceReader {
     }
 
     /** Whether their search is a matter of round trips, and not of bytes. */
-    private boolean areFew(KeyBatch keys, Layer layer) {
-        return keys.count() <= PIECES_AT_ONCE * FEW_KEYS
+    private boolean areFew(KeyBatch keys, Layer layer, int pieces) {
+        return keys.count() <= Math.max(PIECES_AT_ONCE, pieces) * FEW_KEYS
                 && layer.files().bytes() / Math.max(1, layer.files().rows()) * keys.count() <= sliceBytes;
     }
 
