@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The edits' tail, their peak, and why half the CPU is out of reach](edit-tail.md)
 - [Spacing the rounds of commits](spaced-rounds.md)
 - [The steady load, measured beside 0.2.0](steady-load.md)
+- [The peak of edits on one table, hop by hop](peak-edits.md)
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Which runs to merge](compaction.md)

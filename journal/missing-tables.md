@@ -27,3 +27,28 @@ in consecutive spans of 2 s, one run on a quiet machine:
 The first spans pay a task, a barrier and a call to a committer for each new name. After that a missing table cost about 2 µs, three times a row in a large table:
 its name is seldom among those that the loop has parsed, and the error's text is made anew. That is 0.83 of the rate while names were still new,
 and 0.91 after. The error has since been made cheaper, which has not been timed.
+
+## After the directory
+
+A model did this part. Once serving nodes mirrored only their share of the map, a missing name also had to be found in the `Directory`, and the rate fell to 0.7.
+Its cost was cache misses, one after another: 7.7% of the profile in the directory and the set of hashes, and 4.6% in the loop's table of names.
+
+| Change | Its share of the profile, before and after |
+|---|---|
+| The set of hashes decides alone (`AbsentNames`). So its hash is now PolymurHash under a random seed, whose chance of a collision is bounded for any names. It forgets whenever the directory would | 7.7%, then too small to be told from the lookup around it |
+| A loop forgets a missing name, since parsing it again takes no misses | 4.6%, then 2.2% |
+| Neighbouring keys are copied to their table's part together, and an error's text is searched for line breaks before any is replaced | 2.8%, then under 1% for the text |
+| A pipeline's repeats are counted, and not made (`ReadList`) | 3% of a key without missing tables, in three comparisons |
+
+`experiments/resp-lookups/Turns.java` with 10,000 names, on four cores of a busy Xeon; median ns a key of 9 turns, and of 15:
+
+| | None missing | 5% missing | Of the rate |
+|---|---|---|---|
+| Before | 506, 628 | 651, 874 | 0.78, 0.72 |
+| Now | 489, 609 | 566, 727 | **0.86, 0.84** |
+
+The target of 0.9 allows a missing name 3.2 times a key's time, and it takes 4 to 5. What is left is spread thin: it ends a run of repeats, so two commands are parsed and checked in full, and it has its own part, rate and error.
+
+In the same turns Valkey took 1.6 to 1.7 times as long at that depth, 1.4 times in batches of 100 (871 ns against 604), and as long singly. The code for batches is unchanged, so their 2.2 [on another day](steady-load.md#pipelined-lookups) shows how much the machine decides.
+Host names took 908 ns against 724 in 0.2.0. Unpacking them is 17% of the loop's time, and copying and checking their blocks 10%, which is the price of half the memory.
+Keeping each frame's row length beside its source gained nothing that two processes on one core could show, and was dropped.

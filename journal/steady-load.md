@@ -66,3 +66,39 @@ What is left at that depth is 26% loads ahead, 14% copying and checking blocks, 
 - Host names in batches took 808 ns against 707 in 0.2.0, both on one core at once. Unpacking their symbols is 11% of the profile, which is most of the difference.
 
 **Wrong guesses.** That Ratis's cost would fall with its wakings. That it ran mostly in unoptimized code: after 140 s under a tenth of it did, at the same CPU for twice the rounds.
+
+## A second look
+
+`hops.patch` (see [the peak](peak-edits.md), which also traces the regression above) switched one run at the load between variants. These are medians of three windows of 4 s, on 32 idle cores, without 0.3 core of compilers.
+0.2.0 was not run beside it. The two variants with the product's rounds took 6.9 and 7.3 cores, which shows the noise.
+
+| | Cores | Pointer nodes | Rounds/s | p99: hot table, ms | Others |
+|---|---|---|---|---|---|
+| **The product** | 7.3 | 1.93 | 459 | 13.0 | 10.8 |
+| The same without authors | 6.9 | 1.86 | 457 | 11.7 | 10.6 |
+| Puts wait for early reads, and a draft with a patch misses the pack that called it, as before | 7.2 | 1.95 | 461 | 12.7 | 10.9 |
+| A gap of 1 ms, with two packs in flight | 6.9 | 1.91 | 553 | 10.7 | 9.0 |
+| One follower gets its entries only every 10 ms | 6.5 | **1.45** | 465 | 10.9 | 10.7 |
+
+- The third row's median on the hot table was 6.7 ms, against 5.9 and 6.3. No gain shows in the tail.
+- The shorter gap was not taken. Three windows can't show that a fifth more rounds are free, and every earlier run says that they aren't.
+- **A resting follower saves 0.45 core**, and a fifth of the pointer nodes' time on four cores too. It is the best lead, and is **not built**. The mock-up rests a fixed follower, even if the other is down.
+  The product would have to choose the slower one, wake it when commits stall, and pass the fault tests.
+
+| Cores | Now | The least, from [bare figures](edit-tail.md#the-cpu) |
+|---|---|---|
+| Serving nodes' event loops | 2.35 | 1.0 |
+| Pointer nodes | 1.9 | 0.2 |
+| Committer: event loops 0.8, engine 0.5, collector 0.1 | 1.5 | 0.3 |
+| The copies' engines; store; builder | 0.5; 0.4; 0.2 | 0.2; 0.1; 0 |
+
+The committer made 75 KB of garbage for an edit, since this JDK runs without escape analysis. The few sources of over 1% were mended, which is about a sixth of it. That was not timed.
+
+## Ten times the traffic on one machine
+
+`bench edits --tables 10k --tenants 3k --rows 3M --edits 40k --hot-edits 3k --keys 6M --committers 4` **is not carried** by 32 cores. One run got through 3.8 million keys and 28,700 edits a second, with a p99 of 27 s.
+The three serving nodes took 11.9 cores, with twelve event loops between them, the committers 6.7, the others 3.8 and the generator 5.3. In proportion the whole traffic needs about 42.
+
+The generator fell so far behind that it could not check 79 million answers. **Of the other 204 million it called 38 wrong**, and the run's filter dropped their descriptions.
+The likely cause is that a node which has passed on another copy's answer [falls back on an older one](scale.md) if that copy is out of reach, which the benchmark counts as a version going back.
+On four cores, overload alone gave no such answer in 116 million. Freezing one serving node for a second, then the store, and then the other two gave 8, all of that kind, among the same errors as in the large run.
