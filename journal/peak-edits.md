@@ -21,7 +21,7 @@ The figures are from 32 idle cores of an AMD EPYC, on which PostgreSQL took 45,0
 A variant's windows differ by a fifth, so only the whole gain of 30% is sure, and the order of the single ones is not. The pause is the only one of the four that can explain the regression.
 The last change took the mean number of runs from 16.3 to 12.8 on four cores, where a merge took 84 to 167 ms. On 32 cores a merge takes 35 ms, and the number stayed at 12.
 
-Three more changes have no switch, and were not timed alone. Each get matched its object's name against a regular expression, and split it twice, which also was new since 0.2.0.
+Three more changes have no switch, and were not timed alone. Each get matched its object's name against a regular expression, and split it twice.
 Each JSON body took a buffer of 8 KB, a tenth of the committer's garbage. And a deletion in a table with earlier files read its entry within the draft, which holds up the table. The benchmark's table has no such files.
 
 The plain command, after 15 s of warm-up, one run of 20 s each:
