@@ -117,6 +117,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Slow is a fault, and starting without a map](slow-nodes.md)
 - [Starting sooner](start-up.md)
 - [A backup that follows](following-backup.md)
+- [Upgrading loaded clusters](upgrades.md)
 - [Nodes that come back at new addresses](new-addresses.md)
 - [Zones, and stopping behind a balancer](zones.md)
 - [TLS](tls.md)

@@ -22,3 +22,5 @@ On a busy machine, with nginx and a cluster of six nodes.
 | Two processes, ten files that change at random, a kill every six seconds | 53 versions. Each was newer than the one before, and the last was the source's |
 
 A file that changes more often than every 2 s is never loaded until it pauses. 10,000 sources in a bucket were not timed, nor a large file.
+
+Another model later ran 8,000 URLs and 2,000 objects in SeaweedFS, of 20 rows each, with everything on three cores. The first pass took 56 s, and an unchanged one 25 s.
