@@ -41,3 +41,15 @@ Another model that had written none of them judged these, by reading.
 | `ExcerptTest`, `SplitterTest`, `SheddingTest`, `RepliesTest`, `OpenReadsTest`, `FailingBuildersTest`, `ValueTextsTest`, the page's limit on removals | The same assertions, through new signatures or set-up |
 | `CsvFilesTest`, the bomb | The same assertions. It passes `Inflaters.NONE`, so it doesn't bound the pieces of parallel inflation |
 | The checker's `restart_in_outage`, `lose_pointer` and `lose_store` | Stricter: all copies restart and must answer, and a fault follows each step. The first now waits 6 to 8 s before the restart, so it no longer has one at the outage's very start |
+
+## The changes after d394cd59
+
+Another model that had written none of them judged these, by reading. Tests that only gained cases are left out.
+
+| Test | Verdict |
+|---|---|
+| `StrandedNodesTest.everyCopyRestartsWithoutTheStoreAndAnswersFromItsDisk` | Narrower, with the product. It cut every node from both services, and now leaves the other nodes their way to the pointer service. A serving process that starts while both are down no longer answers, since nothing can tell it that its run is the last |
+| `HealingTest.nothingIsReplacedWithoutASpareOrRoom` | The same assertion, with five voters in place of three. Three now shrink to two on purpose, which a new test demands |
+| `WatermarkTest.keepsNoRows`, `FakeDisk` | Stricter. A pointer with rows inside is tried too, and the fake shelf gives only the heads of what it inherits |
+| `ColleaguesTest`, `CrewTest`, `DifferencesTest`, `RowMatcherTest`, `ShelfFileTest`, `Scene` | The same assertions, through new names, helpers or signatures |
+| The checker's nightly table | The same checks, on another workload. Half of the mid-stream faults meet a file like the last, not a quarter, and the shards change once in twelve files, not each minute. So differences are met more often, and whole files and changes of shards less |

@@ -1,0 +1,33 @@
+# An independent check before 0.3.0
+
+A model that had written none of the code tried for two hours to make real clusters lose data or answer wrongly. It found no loss and no wrong row. It found three other bugs, none of which had reached a release.
+
+## What was found
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| A restarted store node stayed unready | `RECOVERY`, after `stream_kill_store` | It kept asking for a large object that its peers had listed and then deleted. A peer vouches for no absence to a caller behind its fence, and repairs name no epoch. By the code, a ready node would have stopped repairing in the same way | A copy needs no such word, and passes over what the peer no longer has, as it did for small objects. `ChangingListTest` |
+| A following backup left a mended table out | Reading | It tried a damaged table again only once its pointer moved, and a disk that comes back moves none | Every round tries it. `FollowingBackupTest` |
+| A request got 500 as a node was removed | `CLEAR_ERRORS`, over TLS | The engine chose a builder that the roster had just dropped | That counts as an unanswered attempt. It has no test of its own, since the window is the delay of one task |
+
+The first was taken for a timeout on starved cores until the same object failed from both peers. Naming the epoch in repairs would have mended it only while the peer is ready itself.
+
+## What was tried
+
+Everything shared four cores, of which the checker's 13 processes want about twice as many. So its runs made few faults, and with builders' heaps of 512 MB most mid-stream faults met no upload.
+
+| Check | Size |
+|---|---|
+| The checker | 11 runs: streams, ends of uploads, backups, disks, S3 and its outages, TLS, erasures, healing, commits and nightly files. Not zones, planned stops or `check-hosts` |
+| Gzip from gzip, pigz, bgzip, igzip, libdeflate, 7-Zip and zlib, with flushes and many members | 18 files of 4 to 10 MB, each also cut, flipped, holed or extended in six ways |
+| A table against a model, while the memory that nodes saw turned scarce and plentiful: replaces, differences, merges, undos, purges, drops, 1 to 64 shards, kills and pauses | 1.3 million keys of lookups. Every key and the export were compared before and after, once with 1.4 million rows |
+| Whole files of 10 million rows over standing puts, patches and deletions, with edits and a merge near the last byte | 4 files, and about 290,000 edited keys after each |
+| Purges, drops and a tenant's deletion among dormant copies, across kills, a store's outage and an old disk | 1,800 tables. No purged value was left in a serving node's files. The store's rewritten segment is compressed, so a search says nothing of it |
+| The command line's parts with quoted line breaks, plain, gzip and zstd, killed and resumed | 4 files |
+
+## What was left
+
+One run broke `EXACT_CHANGES` without a wrong answer: the checker never read the changes that would have told it the order of two edits. After a recovery it needed `GET T` to go on, and for three minutes that took over its 3 s on one table.
+The likely cause is that a copy counts rows for one request at a time, even for those that were given up, and four came each second on starved cores. That was not traced. Letting all who wait share one count would end it.
+
+The model of the third check was wrong once. Its edits sometimes agreed with a file in one cell, which then rightly settled.
