@@ -87,3 +87,17 @@ the start of the second, when each store wrote at the full 25 MiB/s for a second
 
 So it is still 4 windows of 20, but they come while the cap is being learned. That start suggests a limit that had been forgotten, because a stall at the first replace's end had cleared the mark; that was not traced.
 The first stall can't be avoided without being told the cap. The price is that a cap which is lifted is noticed only after four minutes.
+
+## Later: stalls that are not the upload's
+
+A model traced and wrote this. On a disk that other programs shared, 15 of 25 replaces of 540 MB took 11 to 51 s, and the others 2 to 5. In a run like it, cores and disk were half idle, and the store's writers slept in `BulkPace`.
+One of ten replaces of 8 GB on a machine of its own took 31 s too, which was not traced.
+
+A log of the cuts showed ten stalls of 60 to 220 ms in three seconds, while the upload wrote 3 to 14 MB/s. The rate fell to its floor, from which the first doubling takes 20 s.
+
+| Rule | Before | After, in `BulkPaceTest`'s model |
+|---|---|---|
+| A stall beside less than 8 MiB/s isn't the upload's, so that limit ends 2 s after the last one | 40 s to full speed | 2 s |
+| What the disk took between two stalls is within its cap, so no cut goes far below it | 7 of 1,000 MB/s after 15 stalls, a second apart | Over 200 |
+
+The second rule was the first guess, and the log showed that it doesn't cover that case. Neither was tried on a disk with a real cap.

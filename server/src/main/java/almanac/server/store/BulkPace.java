@@ -25,6 +25,9 @@ final class BulkPace {
     /** If the disk stalls again only once the rate has grown, it has a cap. The next probe is then so much later. */
     private static final int CAP_FACTOR = 16;
 
+    /** A cap may fall, so the rate that the disk has shown counts for half after so much time in stalls. */
+    private static final double DOUBTED_NANOS = 0.5 * SECOND;
+
     /** An upload must end even if something else keeps the disk busy. */
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
 
@@ -33,8 +36,14 @@ final class BulkPace {
 
     private double cutRate = Double.POSITIVE_INFINITY;
     private boolean capped;
+
+    /** The last stall came beside a mere trickle, so it tells of something else on the disk, and the limit ends with such stalls. */
+    private boolean isForeign;
+
     private long cutNanos;
     private long stallEndNanos;
+    private long bytesSinceStall;
+    private double servedRate;
     private long nextSliceNanos;
     private long heldBackNanos;
     private long usualNanos;
@@ -61,17 +70,21 @@ final class BulkPace {
             if (Double.isFinite(limit) || startNanos - stallEndNanos < SECOND) {
                 double stalledRate = Math.min(limit, rate);
                 capped = stalledRate > 1.1 * cutRate;
-                cutRate = Math.max(LEAST_BYTES_PER_SECOND, CUT * stalledRate);
+                isForeign = stalledRate < 2 * LEAST_BYTES_PER_SECOND;
+                noteServed(Double.isFinite(limit), tookNanos, nowNanos);
+                cutRate = Math.max(LEAST_BYTES_PER_SECOND, Math.min(limit, CUT * Math.max(stalledRate, servedRate)));
                 cutNanos = nowNanos;
                 heldBackNanos = nowNanos;
                 nextSliceNanos = nowNanos;
             }
             stallEndNanos = nowNanos;
+            bytesSinceStall = 0;
         }
     }
 
     /** Books a slice, and returns how many nanoseconds it must wait. */
     synchronized long book(long bytes, long nowNanos) {
+        bytesSinceStall += bytes;
         recentRate = recentRate(nowNanos) + 2.0 * bytes;
         recentAtNanos = nowNanos;
         double limit = limit(nowNanos);
@@ -98,11 +111,22 @@ final class BulkPace {
     /** A limit that has held nothing back for a while says nothing of the next upload, unless it is a cap. */
     private double limit(long nowNanos) {
         double doublings = Math.pow((nowNanos - cutNanos) / (DOUBLING_NANOS * (capped ? CAP_FACTOR : 1)), 3);
-        if (Double.isInfinite(cutRate) || (nowNanos - heldBackNanos > FORGOTTEN_NANOS && !(capped && doublings < 1))) {
+        if (Double.isInfinite(cutRate)
+                || (isForeign && nowNanos - cutNanos > FORGOTTEN_NANOS)
+                || (nowNanos - heldBackNanos > FORGOTTEN_NANOS && !(capped && doublings < 1))) {
             cutRate = Double.POSITIVE_INFINITY;
             return cutRate;
         }
         return cutRate * Math.pow(2, doublings);
+    }
+
+    /**
+     * An allowance is spent at a stall, so what the disk takes until the next is within its cap. Stalls far below that rate have
+     * another cause, and cutting for each would end at the floor.
+     */
+    private void noteServed(boolean wasLimited, long stalledNanos, long nowNanos) {
+        double earlier = wasLimited ? servedRate * Math.pow(0.5, stalledNanos / DOUBTED_NANOS) : 0;
+        servedRate = Math.max(earlier, (double) bytesSinceStall * SECOND / (nowNanos - stallEndNanos));
     }
 
     private double lateNanos(long nowNanos) {

@@ -74,10 +74,38 @@ class BulkPaceTest {
     }
 
     @Test
+    void stallsThatNoCutEndsDoNotBringAnUploadToACrawl() {
+        playWithForeignStalls(1000, 15);
+        assertThat(play(5000, 1000, 1).megabytesPerSecond()).isGreaterThan(200);
+    }
+
+    @Test
+    void capThatSetsInAfterOtherStallsIsStillFound() {
+        playWithForeignStalls(1000, 15);
+        play(20, 1000, 5);
+        assertThat(play(20, 1000, 120).stalledShare()).isLessThan(0.01);
+    }
+
+    @Test
+    void limitEndsWithStallsThatCameBesideATrickle() {
+        playWithForeignStalls(5, 4);
+        assertThat(play(5000, 1000, 1).megabytesPerSecond()).isLessThan(10);
+        play(5000, 1000, 2);
+        assertThat(play(5000, 1000, 1).megabytesPerSecond()).isGreaterThan(990);
+    }
+
+    @Test
     void diskWhoseSyncsAreAlwaysSlowIsNotHeldBack() {
         promptMillis = 60;
         play(5000, 0, 30);
         assertThat(play(5000, 1000, 10).megabytesPerSecond()).isGreaterThan(990);
+    }
+
+    private void playWithForeignStalls(int offeredMegabytes, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            play(5000, offeredMegabytes, 1);
+            pace.promptWriteEnded((now - 50) * NANOS, now * NANOS);
+        }
     }
 
     private Outcome play(int capMegabytes, int offeredMegabytes, int seconds) {
