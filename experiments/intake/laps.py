@@ -4,7 +4,9 @@ import glob, re, sys
 
 if sys.argv[1:]:
     laps = [line.split(" ", 2)[1:] for line in open(sys.argv[1]) if line.startswith("LAP ")]
-    last = max(at for at, lap in enumerate(laps) if lap[1].startswith("parsed"))
+    # An upload in parts has no earlier lap.
+    last = max(at for at, lap in enumerate(laps) if lap[1].startswith("fetched"))
+    last -= 2 if laps[last - 1][1].startswith("saved") else 0
     print("; ".join(f"{int(millis) - int(laps[last][0])} {step.strip()}" for millis, step in laps[last:]))
     sys.exit()
 

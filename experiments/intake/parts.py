@@ -31,7 +31,8 @@ def note(step, millis="System.currentTimeMillis()"):
     return f'almanac.client.Upload.note("{step} " + {millis});'
 
 
-now = "System.currentTimeMillis()"
+now, BEANS = "System.currentTimeMillis()", "java.lang.management.ManagementFactory"
+CPU = BEANS + ".getThreadMXBean().getCurrentThreadCpuTime() / 1000000"
 patch("Upload",
       ("public String id()", """public static synchronized void note(String line) {
            try (var log = new java.io.FileWriter(System.getenv("PARTS_LOG"), true)) { log.append(line).append('\\n'); } catch (java.io.IOException e) {} }""", ""),
@@ -40,6 +41,9 @@ patch("Upload",
       ("if (position == length) {", f"at[3] = {now}; if (at[2] == 0) at[2] = at[3];", ""),
       ("} finally {", "", f'note(new StringBuilder("part ").append(java.util.Arrays.toString(at).replaceAll("[^0-9 ]", "")).append(" ").append({now}).toString());'),
       ("return status.result().get();", note("ended"), ""))
+patch("PartSender", ("int parts = 0;", "", f"long cpu = -{CPU}, waited = 0;"), ("slots.acquire();", f"waited -= {now};", f"waited += {now};"),
+      ("if (!failures.isEmpty())", " ".join(note(step, f"({BEANS}.getRuntimeMXBean().getStartTime() + {millis})") for step, millis in [
+          ("cutting", f"cpu + {CPU}"), ("held", "waited"), ("collecting", BEANS + ".getGarbageCollectorMXBeans().stream().mapToLong(bean -> bean.getCollectionTime()).sum()")]), ""))
 patch("Packing", ("packs = !packs;", "", note("trial")))
 patch("Table", ("UploadOptions begun = file.isSlowToRead() ? beginReplace", note("began"), ""))
-patch("UploadCommand", ("long roomMegabytes =", note("began", "java.lang.management.ManagementFactory.getRuntimeMXBean().getStartTime()") + note("connected"), ""))
+patch("UploadCommand", ("long roomMegabytes =", note("began", BEANS + ".getRuntimeMXBean().getStartTime()") + note("connected"), ""))

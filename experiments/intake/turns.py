@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs `almanac bench replace --replaces N --pause 1`, and schedules its nodes' bulk threads in another way for each replace. It needs root.
 
-usage: turns.py WAY,WAY... COMMAND...   A way joins any of long, batch, idle, light and apart with +. With no arguments, it patches the benchmark to note slow requests.
+usage: turns.py WAY,WAY... COMMAND...   A way joins any of long, batch, idle, light, apart, whole and brief with +.
+With no arguments, it patches the benchmark to note slow requests.
 For each replace it prints the seconds until live, and what share of 10 s of lookups took over 5 ms, before + after the last byte. The guard allows 1%.
 After that come the share that the generator sent over 2.5 ms late, and the CPU seconds that the host took.
 """
@@ -45,10 +46,14 @@ def steer():
                         group.write("15" if "light" in way else "0")
                     given[process] = way
                 for task in os.listdir(process + "/task"):
-                    if given.get(task) != way and BULK.match(open(f"{process}/task/{task}/comm").read()):
+                    name = open(f"{process}/task/{task}/comm").read() if given.get(task) != way else ""
+                    if BULK.match(name):
                         policy = 5 if "idle" in way else 3 if "batch" in way else 0
                         libc.syscall(314, int(task), struct.pack("IIQiIQQQ", 48, policy, 0, 10, 0, 10_000_000 if "long" in way else 200_000, 0, 0), 0)
                         os.sched_setaffinity(int(task), CORES[len(CORES) * 3 // 8:] if "apart" in way else CORES)
+                    elif name:
+                        nanos = 10_000_000 if "whole" in way and node.startswith("build") else 100_000 if "brief" in way and node.startswith("serve") else 200_000
+                        libc.syscall(314, int(task), struct.pack("IIQiIQQQ", 48, 0, 0, 0, 0, 0 if re.match("C[12] |Z|VM", name) else nanos, 0, 0), 0)
                     given[task] = way
             except OSError:
                 pass

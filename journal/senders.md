@@ -1,0 +1,66 @@
+# What users really send
+
+A model measured and wrote this. It follows [the main job's second round](main-job-cpu.md).
+
+**Problem.** The benchmark's one request took 6.3 s, `almanac upload` 10.1 and the Java client 12.5. Other formats and styles of row had never been timed at size.
+
+"Large" figures are single runs on 32 virtual cores of an EPYC, and "small" ones are from five cores of a busy Xeon. The tools are in `experiments/intake`.
+
+## The command line's parts
+
+`parts.py` times each part's steps. With 300M rows, no load and one copy, the first byte left after 1.0 s, the parts took 6.1 s and the commit 1.7.
+No part waited for its turn, so the one thread that read and cut the file set the pace, at 1.4 GB/s. A part took 230 ms, so ten at once would have allowed no more.
+
+| Change | Before | After | Measured |
+|---|---|---|---|
+| Four threads read ahead of the one that cuts | 0.36 s a GB | 0.19 | Small, alone |
+| Cutting and a part's checksum each use one buffer again | 0.25 CPU s a GB for zeroing | None | Small, in a profile |
+| At least 24 parts are in flight, not 10 | 14.7 s | 13.3 and 13.6 | Large, under the load, before the first change. The host took five cores |
+| gzip is read in pieces of 4 MiB, not 256 KiB, since the cutting thread inflates each block that straddles two | 0.98 CPU s a GB on that thread | 0.52 | Small, alone |
+| Another thread counts an unzipped part's lines | | | Not timed alone |
+
+**A loss that this found.** The cuts of a gzip file followed how much the threads had inflated at a time. Four runs over one file gave three sets of cuts.
+A run that took an upload up would so have left rows out, or sent them twice. No release had that. Cuts now follow from the text alone.
+
+The command still reads a file four times: to cut it, to know it again, to sum each part and to send it. That took 26 CPU s for 8 GB, where curl takes 6.
+The JDK's HTTP client can't send from a file, and doesn't say when it is done with a buffer. Mapping the file was not tried, since one that shrinks can crash the process.
+
+## Its start
+
+An upload of 1,000 rows, small; medians of five or seven.
+
+| | Seconds | |
+|---|---|---|
+| As it was | 0.95 | Flat, and mostly loading classes |
+| TLS is set up only when it is used | 0.07 less | Kept |
+| An archive of classes | 0.68 | Without the script's 0.07 |
+| **The same, linked ahead of time**, with the first change and the script | **0.61** | The first byte of a large file leaves after 0.6 s, not 1.0 |
+| The JDK's ahead-of-time cache | 0.55 | Without the script's 0.07. Its training run ends 2.5 s later, which a user would wait for |
+
+The first upload of a build lists its classes, and a process in the background archives them in 4 s. So that upload gains nothing, and neither does a fresh container.
+
+## The quiet load
+
+`firsts` loads 100M rows into a new cluster several times. RocksDB took 5.6 s on another such machine.
+
+| Large, s | The first load | The second | The third | Parsing, ns a row |
+|---|---|---|---|---|
+| As it is | 4.91 | 1.92 | 1.84 | 152, then 81 |
+| A builder whose heap is touched before | 3.73 | 1.81 | | 139, 80 |
+| G1 with huge pages | 4.20 | 1.69 | | 169, 79 |
+| Only the optimizing compiler | 4.92 | 2.20 | | 114, 91 |
+
+So a cluster that has loaded before is three times as fast as RocksDB, and **a new one misses the target.** Its 3 s are spread over every role: 0.7 before a row is parsed, 1.5 in parsing,
+0.4 in the index and 0.3 in the commit. Fresh memory is at most 1.2 s of that, and the rest is cold code. Even 1,000 rows take 0.9 s as a cluster's first upload.
+A rehearsal with made-up rows was not built. It would cost each start seconds of CPU, when [that is scarcest](start-up.md), to spare one upload about as much.
+
+## The lookups' guard
+
+`turns.py` schedules the bulk threads in another way for each replace. The large run was lost to [a slow store](store-bulk-writes.md#later-stalls-that-are-not-the-uploads).
+In three small rounds, long turns and cores of their own changed nothing, and `SCHED_IDLE` was worse. With long turns and a lighter session for the builder, about half as many lookups took over 5 ms.
+That is too little evidence for something that starves uploads beside a busy program, so nothing was changed. The generator itself was late about as often as lookups were slow.
+
+## Left
+
+- One zstd frame is unzipped by one thread, at 2.3 s a GB of digits on the small machine. Its blocks depend on each other, and `zstd` writes one frame.
+- JSON Lines and Parquet go in one request. The JDK's client sends that on one thread, at 1.0 s a GB there.
