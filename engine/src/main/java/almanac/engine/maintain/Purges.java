@@ -10,6 +10,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Request;
+import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
@@ -44,7 +45,9 @@ public final class Purges {
     private static final int ATTEMPTS = 3;
     private static final int SMALL_AT_ONCE = 8;
     private static final int MEDIUM_ROW_FILES = 16;
-    private static final int ROUNDS = 10;
+
+    /** The most that a committer is asked to rewrite while edits wait. */
+    private static final long MOST_BYTES_BEHIND = 16L * Settings.Sizes.DEFAULT.sliceBytes();
 
     private record Purge(String kind) {}
 
@@ -142,12 +145,13 @@ public final class Purges {
                         : rewritten(name, table, first.file(), claim, objects));
         List<Base.Past> orders = earlierOrders(table, deleted, objects);
         Staging staging = new Staging(node, name, claim.guard());
-        for (int round = 0; round < ROUNDS && deleted != null; round++) {
+        for (int round = 0; allowance(round) <= MOST_BYTES_BEHIND && deleted != null; round++) {
             runs.edits().stream().map(Run::files).forEach(staging::add);
             deleted.file().differences().stream().map(Run::files).forEach(staging::add);
             staging.await();
-            // Where edits keep ahead of the rounds, they are held up a little longer.
-            long mostBytes = (long) node.sizes().sliceBytes() << round / 2;
+            // A round that went by a late mirror would leave as much to do as it found.
+            node.catalog().sync();
+            long mostBytes = allowance(round);
             if (runs.bytesBehind(node.table(name).snapshot()) <= mostBytes / 2) {
                 Operation purge = new Operation.Purge(
                         request,
@@ -178,6 +182,11 @@ public final class Purges {
             runs = next;
         }
         return new Outcome.Fenced();
+    }
+
+    /** Where edits keep ahead of the rounds, they are held up a little longer. */
+    private long allowance(int round) {
+        return (long) node.sizes().sliceBytes() << round / 2;
     }
 
     /**
