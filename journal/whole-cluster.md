@@ -15,6 +15,7 @@ On one host no link is a limit, and a billion rows don't fit. So these need the 
    the last byte? On one host every role starves the others, and they share a disk. Half of the layout will do.
 7. On the whole layout again: ten at once, 20 whole copies, and a pointer node or committer that is killed, frozen or slow during a replace, as the Java client sees it.
 8. Was it the window of a tenant's edits that held the replaced table up under those faults? Ten at once are still to be run.
+9. Do edits keep up with saved parts once each kind is gathered? That takes a slow leader, a fast sender and a disk for each store node, but few machines.
 
 A build with timers logged each part, put, fetch and step of the commit. Each machine logged its cores and its link twice a second, and a bare TCP echo went to every node throughout.
 There were four sittings, each on other machines. In each, the hosts withheld one to three cores from several machines, and which ones changed by the minute. So whole runs seldom

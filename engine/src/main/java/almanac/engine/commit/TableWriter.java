@@ -229,13 +229,7 @@ final class TableWriter {
         if (isEditNext()) {
             busyUntilMillis = node.nowMillis() + BUSY_MILLIS;
         }
-        List<Waiting> batch = new ArrayList<>();
-        long bytes = 0;
-        do {
-            bytes += queue.element().bytes();
-            batch.add(queue.remove());
-        } while (!queue.isEmpty() && batch.getFirst().goesWith(queue.element()) && bytes < BATCH_BYTES);
-        return batch;
+        return Waiting.takeBatch(queue, BATCH_BYTES);
     }
 
     private boolean areMergesBehind() {

@@ -1,5 +1,7 @@
 package almanac.engine.commit;
 
+import java.util.ArrayList;
+import java.util.Deque;
 import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
@@ -13,6 +15,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A write in a table's queue, with about the memory that it holds, and all that this node has charged for it. */
 record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, CompletableFuture<Outcome> outcome) {
+    /**
+     * The first write, and those that go with it. Edits and settlements pass each other for that. While an upload's parts are saved they
+     * come in turn, and a commit for each run of either would soon fall behind.
+     */
+    static List<Waiting> takeBatch(Deque<Waiting> queue, long mostBytes) {
+        Waiting first = queue.remove();
+        List<Waiting> batch = new ArrayList<>();
+        List<Waiting> passed = new ArrayList<>();
+        batch.add(first);
+        for (long bytes = first.bytes;
+                bytes < mostBytes && first.goesInBatches() && !queue.isEmpty() && queue.element().goesInBatches(); ) {
+            Waiting next = queue.remove();
+            if (next.isEdit() == first.isEdit()) {
+                batch.add(next);
+                bytes += next.bytes;
+            } else {
+                passed.add(next);
+            }
+        }
+        passed.reversed().forEach(queue::addFirst);
+        return batch;
+    }
+
     /** Upkeep, drops, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {
@@ -48,8 +73,8 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
     }
 
     /** Edits go together, as do settlements. Anything else goes alone. */
-    boolean goesWith(Waiting other) {
-        return (isEdit() && other.isEdit()) || (isSettlement() && other.isSettlement());
+    private boolean goesInBatches() {
+        return isEdit() || isSettlement();
     }
 
     /** Whether it may follow a commit in flight, and be followed. A table at its peak has a dozen merges a second. */

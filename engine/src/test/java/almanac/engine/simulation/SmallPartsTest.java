@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.protocol.Edit;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +113,31 @@ class SmallPartsTest {
                         .mapToObj(row -> Map.of("id", "k" + number + "-" + row, "a", "a value that fills the file"))
                         .toList(),
                 false);
+    }
+
+    @Test
+    void partsAndEditsThatComeInTurnStillShareTheirCommits() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,1");
+            List<Csv> parts = IntStream.range(0, 20).mapToObj(part -> part(part, 3)).toList();
+            long id = open(scene, parts);
+            Network.Hold slow = scene.network.holdReplies(Scene.starting("swap table/"));
+            List<CompletableFuture<Long>> writes = new ArrayList<>();
+            for (int part = 1; part <= parts.size(); part++) {
+                writes.add(scene.start(scene.edit(TABLE, Edit.Op.PUT, "new" + part, "a=put")));
+                scene.outside.sleep(20);
+                writes.add(put(scene, "part" + part, id, part, parts.get(part - 1)));
+                scene.outside.sleep(20);
+            }
+            List<Network.Message> sent = new ArrayList<>();
+            scene.network.watch(sent::add);
+
+            slow.release();
+            writes.forEach(scene.outside::await);
+
+            assertThat(sent).filteredOn(Scene.starting("swap ")).hasSizeBetween(2, 4);
+            commit(scene, id, parts.size());
+        });
     }
 
     static long open(Scene scene, List<Csv> parts) {
