@@ -48,6 +48,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Many builders for one upload](many-builders.md)
 - [Midnight: short uploads pass long ones](midnight.md)
 - [One replace on the whole cluster, traced](whole-cluster.md)
+- [What still waited on the whole cluster](cluster-waits.md)
 - [Reruns: one key and one outcome for all runs of a command](reruns.md)
 - [A digest of pieces](digest.md)
 - [From the socket to the parser, in each format](intake.md)

@@ -17,6 +17,8 @@ On one host no link is a limit, and a billion rows don't fit. So these need the 
 8. Was it the window of a tenant's edits that held the replaced table up under those faults? Ten at once are still to be run.
 9. Do edits keep up with saved parts once each kind is gathered? That takes a slow leader, a fast sender and a disk for each store node, but few machines.
 
+Questions 6 to 9 have [a page of their own](cluster-waits.md), with later figures.
+
 A build with timers logged each part, put, fetch and step of the commit. Each machine logged its cores and its link twice a second, and a bare TCP echo went to every node throughout.
 There were four sittings, each on other machines. In each, the hosts withheld one to three cores from several machines, and which ones changed by the minute. So whole runs seldom
 tell what one change gains, and the stages' own times are given instead.
