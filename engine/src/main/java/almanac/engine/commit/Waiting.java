@@ -1,7 +1,5 @@
 package almanac.engine.commit;
 
-import java.util.ArrayList;
-import java.util.Deque;
 import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
@@ -9,6 +7,8 @@ import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Write;
 import almanac.format.cells.Key;
 import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,10 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         List<Waiting> passed = new ArrayList<>();
         batch.add(first);
         for (long bytes = first.bytes;
-                bytes < mostBytes && first.goesInBatches() && !queue.isEmpty() && queue.element().goesInBatches(); ) {
+                bytes < mostBytes
+                        && first.goesInBatches()
+                        && !queue.isEmpty()
+                        && queue.element().goesInBatches(); ) {
             Waiting next = queue.remove();
             if (next.isEdit() == first.isEdit()) {
                 batch.add(next);

@@ -1,12 +1,12 @@
 package almanac.engine.simulation;
 
-import almanac.engine.protocol.Edit;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.keyed.FileRef;
 import java.util.ArrayList;
@@ -119,7 +119,8 @@ class SmallPartsTest {
     void partsAndEditsThatComeInTurnStillShareTheirCommits() {
         Scene.small(scene -> {
             scene.replace("", "id,a", "k,1");
-            List<Csv> parts = IntStream.range(0, 20).mapToObj(part -> part(part, 3)).toList();
+            List<Csv> parts =
+                    IntStream.range(0, 20).mapToObj(part -> part(part, 3)).toList();
             long id = open(scene, parts);
             Network.Hold slow = scene.network.holdReplies(Scene.starting("swap table/"));
             List<CompletableFuture<Long>> writes = new ArrayList<>();
