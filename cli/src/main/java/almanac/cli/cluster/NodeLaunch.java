@@ -36,6 +36,13 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
 
+    /**
+     * For nodes that pass requests through deep libraries, and have no loops over rows. It halves the optimizing compiler's work,
+     * both after a start and after an outage, whose rare branches have much code compiled anew. But it costs a committer a
+     * tenth of its peak, so it is on only where the compilers must compete for cores. See journal/start-up.md.
+     */
+    private static final List<String> LESS_INLINING = List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=700");
+
     public static NodeLaunch onThisMachine() {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         return new NodeLaunch(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, System.getenv());
@@ -60,6 +67,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         List<String> options = new ArrayList<>(EVERY_NODE);
         if (mayCrashInEscapeAnalysis(Runtime.version())) {
             options.add("-XX:-DoEscapeAnalysis");
+        }
+        if (!node.has(Role.SERVE) && !node.has(Role.BUILD) && cores < 2 * neighbours(cluster, node)) {
+            options.addAll(LESS_INLINING);
         }
         long heapMegabytes = heapMegabytes(node, neighbours(cluster, node));
         options.add("-Xmx" + heapMegabytes + "m");

@@ -38,6 +38,17 @@ class NodeLaunchTest {
     }
 
     @Test
+    void nodesWithoutRowsInlineLessWhereCoresAreScarce() {
+        String less = "-XX:FreqInlineSize=50";
+        NodeLaunch tight = new NodeLaunch(8, 64 << 10, Map.of());
+        NodeLaunch ample = new NodeLaunch(32, 64 << 10, Map.of());
+        assertThat(command(tight, "commit-1")).contains(less);
+        assertThat(command(tight, "serve-1")).doesNotContain(less);
+        assertThat(command(tight, "build-1")).doesNotContain(less);
+        assertThat(command(ample, "commit-1")).doesNotContain(less);
+    }
+
+    @Test
     void escapeAnalysisIsOffWhereItCanCrashANode() {
         assertThat(Stream.of("25", "25.0.3", "25.0.4", "26.0.1", "26.0.2", "27")
                         .filter(java -> NodeLaunch.mayCrashInEscapeAnalysis(Runtime.Version.parse(java))))
