@@ -128,6 +128,22 @@ The checker broke no promise in two runs. One had `lose_pointer`, `lose_store` a
 `replace_pointer_under_faults`. Edits stalled for up to 7.7 s where a node was paused beside a lost one. Clusters that 0.1.0 and 0.2.0 had made and grown started under this
 build, and replaced a store node.
 
+### With only a supervisor
+
+The checker later ran `beside_lost`, `kill_most`, `restart_in_outage`, `lose_pointer`, `roll_back`, `lose_store`, `slow` and `rolling_restart` to the end, in nine runs. No promise broke, and nobody mended anything.
+Six were on five shared cores, where nearly every second was outside the guards, with or without a fault. The rolling restart of 13 nodes took up to 425 s there, which may be what had timed out on three.
+These are from the three on 16 cores each, without archives of classes:
+
+| Fault | Longest time without an edit, s | Seconds with slow edits, of those until the next fault |
+|---|---|---|
+| A zone is lost, and then a voter with three other roles restarts | 10.5, against a target of 5 | 16 of 22 |
+| It then gets an old disk, and must wait the 12 to 15 s until the zone is started | 20.5 | 20 of 33 |
+| Six of nine processes are killed | 13.9 | 17 of 28 |
+| A pointer node is lost and replaced, with four restarts meanwhile | 10.8 | 32 of 82 |
+| A committer runs a tenth of the time; twice | 3.3 | 49 of 60 |
+
+The checker's lookups were over 5 ms in nearly every second even there, also before the first fault, so that count says nothing of healing. I didn't trace why edits stayed slow beside the slow committer. A client that keeps sending to it would do that.
+
 ## Tests that changed
 
 | Test | Was | Is |

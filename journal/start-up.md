@@ -33,10 +33,51 @@ Six processes and four clients shared three cores. The target is 5 s, and it isn
 
 Two later changes were not timed: `almanac node` reads only its own options, and the first replay of the log routes no changes.
 
-## Not measured
+## All nodes at once
 
-`bench blackout` times the restart of all nodes under the load. It has run only with 200 tables, no archive and seven processes on three cores: ready in 13.9 s, and outside the guards for 8 s more.
-One node with every role, 100,000 tables and no load was ready in 8.9 s, under a profiler.
+[`blackout.py`](../experiments/start-up/blackout.py) kills nine nodes under the full load on 32 cores. The targets are ready in 10 s, and within the guards 5 s later. One run each, with 3,000 tables unless it says otherwise.
 
-[experiments/start-up](../experiments/start-up/blackout.py) has the variants to compare on a large machine, among them a lower priority for the optimizing compiler. Its `checks.sh` has never run,
-and neither have the checker's strikes after each step of a replacement.
+| | Ready, s | Outside the guards for, s |
+|---|---|---|
+| No archive | 9.0 | 12 |
+| The archive, as in all that follow | 10.8 | 9 |
+| The optimizing compiler at niceness 15 | 6.5 | 8 |
+| No optimizing compiler, with which a committer manages only 5,500 edits a second | 6.7 | 17 |
+| Profiling put off while that compiler is busy | 10.8 | 8 |
+| 100,000 tables | 11.6 | 17 |
+| The two fixes below, and [less inlining](#the-backlog-of-an-outage) | 6.0 | 6 |
+| The same with 100,000 tables and two committers | 12.1 | 9 |
+
+- In both runs of 10.8 s, one serving node was 3.5 to 4 s later than the others, while lookups waited that long. The likely cause, from the code: it got its map a moment after a committer, took itself for [stranded](slow-nodes.md#a-node-that-starts-without-a-map),
+  and opened its port before loading. It now waits until the others have had a map for 2 s. Two runs are too few to confirm that.
+- Single edits waited 15.5 s, the sum of five doubling patiences. That was the generator, which ignored the failure of an attempt that had been silent. The Java client doesn't.
+
+| Stage of the last two runs, s | 3,000 tables | 100,000 | Its limit |
+|---|---|---|---|
+| Java starts, and the node listens | 2.1 | 2.2 | One thread initializes about 5,500 classes. An empty JVM takes under 0.1 |
+| The log is replayed and rewritten, and Ratis starts | 1.0 | 2.0 | Reading 32 MB: 0.1 |
+| An election, and each node takes the map | 2.0 | 3.3 | One timeout and a vote: 0.5 |
+| The copies load | 0.9 | 4.6 | Not worked out |
+| The backlog drains | 6 | 9 | 3,000 tables: 25,000 edits at 13,800 less 4,000 a second, 2.5. The first three seconds, in cold code, gain nothing |
+
+So the second target is missed, and with 100,000 tables both are. There 27 to 29 cores are busy during the backlog, the generator's included, and each serving node's optimizing compiler takes 12 to 15 s of the first 15.
+Its lookups also stall for up to 1.7 s. That isn't for want of heap, and wasn't traced further. Profiles kept from the last run would help most, but JDK 25 writes them only when a process ends.
+
+## The backlog of an outage
+
+Eight nodes and the Java client shared five cores, at 1,000 edits a second, and the pointer nodes were frozen for 5 s. I expected resent edits to be the load. But the optimizing compilers took 1.5 to 2.5 of the cores all through the first minute.
+After 110 s they were down to 0.3, and the outage brought them back to 1.5, probably since it takes branches that they had left out. One run each.
+
+| | Waits beyond the outage, s |
+|---|---|
+| As it was | 13, 10 |
+| The same after 110 s of load, not 35 | 6 |
+| That compiler at niceness 10. Linux weighed each node's session as a whole, so it gave way to no other node | 9 |
+| No such compiler | 4.7 |
+| `MaxInlineLevel=4`, `FreqInlineSize=100` | 5.0 |
+| `FreqInlineSize=50`, `InlineSmallCode=700` on all nodes | 3.5 |
+| Those on pointer and store nodes; with only the second on committers too | 7; 6 |
+| **Those on pointer, store and commit nodes** | 3.1 |
+
+They cost 8 and 10% of the peak on one table: 32,300 and 27,700 edits a second, beside 35,100 and 30,800. So they are on only with fewer than two cores to a node.
+On eight cores at 1,500 edits a second, edits still waited 6 s. Without the options, those cores didn't carry that load before the outage.
