@@ -70,12 +70,53 @@ At 300M rows and 26M edits, the first round of a node's first replace took 5.7 s
 half for the two rows, a third for the rule, and a tenth for the walk. A table with many edits had been left out of the practice round, and now practises on its first million.
 
 Even warm, 26M edits need 22 CPU s after the last byte, where the target leaves 2 s. Looking the previous rows up early would save a quarter. The rest needs the new rows
-met as they arrive, by a table of the edited keys' hashes on the packing threads. Neither was built.
+met as they arrive, by a table of the edited keys' hashes on the packing threads.
+
+## Reading ahead
+
+A model traced and built this. `experiments/histories/` has the scripts. A warm round's profile had 24% for each of the two rows, 34% for the rule and its bookkeeping, 10% for the walk and 8% for the notes.
+
+| Option | Finding |
+|---|---|
+| Meet each new row as it is packed | Reasoned, not built. The builder would first need every edit with its notes and previous row, 2 GB and 20 CPU s, by when half of a fast file has passed. It then probes 300M keys, and still sorts its notes after the last byte. Parts on several builders need it on each |
+| Tune the rule: word-wise comparisons, presumptions in arrays | Kept. The rule itself fell from 25% of the samples to 22% |
+| **The holders read the edits, notes and previous rows while the file arrives** | Chosen. It takes 85 to 110 bytes an edit by the arrays' sizes, within a tenant's share of the budget and for 30 s at most. What isn't read by the last byte is read then |
+| Six partitions at once on a holder, in place of four | Kept, not timed alone. A partition that was read ahead keeps only one thread busy |
+| Practise on rows that differ | Kept, not timed alone. The practice had met the previous file with itself, and so never took the branches of a new clash |
+
+With 20M rows, 1.8M edits and one copy on three busy cores, the round after the last byte took 1.51 to 1.88 s in five runs before, and 0.72 to 0.80 s in three after, with a paced sender. The copy's CPU time in all was the same.
+A fourth run took 2.9 s beside a fold of another table.
+
+At full size, on 32 cores under the load, 592e2386 took 14.4 s for the first replace and 10.7 s for the second. **The target is missed:** a new table takes about 8.5 s, though none was timed undisturbed beside it.
+
+| Stage | Roofline | First replace, s | Second, s | What bounds it |
+|---|---|---|---|---|
+| The file arrives, and the edits are read | That of a new table; 5.5 more CPU s | 7.4 | 6.7, with 17 CPU s | The sender. About 6 cores idled |
+| The index | That of a new table | 2.7 | 0.9 | The first is not traced. Fresh memory is the likely cause |
+| The first round: a row and the rule | 250 ns an edit, or 0.4 s on 18 threads | 3.9 | 2.4, with 30 CPU s | 1.15 µs an edit, on cores that share their units. The first also writes a note for nearly half of the edits, since the benchmark's teams change in every other row |
+| The second round, of under 2,000 keys | 0.02 s | 0.06 | 0.48 | Probably the notes, read from the store a piece after another. They are now read 16 at once, which was not timed |
+| The commit | 0.05 s | 0.16 | 0.09 | Syncs |
+
+Lookups had a p99 of 200 ms in the worst window of that run. It was not traced, and no earlier run's figure is at hand to compare.
+
+By the profile, reading ahead should have been half of the 47 CPU s, and it was 17. So it had probably not ended by the last byte, or had run out of room. Nothing counts that yet.
+
+## A slow file
+
+A file that takes minutes practises again whenever its time has doubled, since the edits that race it weren't there for the first practice. With 20M rows over 600 s, 180,000 edits of 90,744 keys and three copies,
+all on three cores that were also running tests, it was live 2.5 s after its last byte: 1.6 s for the index, 0.4 for the round and 0.1 for the commit. The round's roofline is 0.04 CPU s.
+It was not timed at 300M rows, where a warm index takes 0.9 to 1.2 s.
+
+## A starved run
+
+The plain replace that was to stand beside these lost up to 13 cores to its host, took 64 s, and ended with `WRONG`. The script had cut the examples off. Four smaller runs on three cores tried to repeat it, with ever more load and paused nodes.
+Only the last did, where edits waited two minutes: 1,201 of its 1,202 findings came from edits that got 429 for a minute, after which the benchmark gives up. No row was wrong among the 4.7M answers that could be checked.
+The other was a node that replied with an older version than before. By the code, that is its [fallback after a forwarded lookup](../docs/known-issues.md#forwarded-lookups), but it was not traced.
 
 ## Left
 
 - When an agreement settles, its entry is rewritten and shipped. For puts that happens once each, a night after their first upload.
 - A deletion of a key that the file keeps gets a note at its first two uploads, of about 22 bytes.
-- A full replace still meets every edit after its last byte. The previous rows could be looked up during the arrival, for 22 bytes of memory an edit.
+- A full replace still looks up a new row and applies the rule for every edit after its last byte. A merge during its arrival wastes what was read ahead.
 - A copy counts its rows anew after each upload, when first asked, with one lookup for each edit.
 - Restores, undo and dry runs store their whole report, and a restore copies all the edits.

@@ -60,7 +60,44 @@ A first night lost another 1.1 s in rounds of 50 to 100 keys, which read the new
   Such frames are now packed anew.
 - That loading the differences' buckets ahead would halve their search. It went from 23% of the comparison to 20%, and was dropped.
 
+## The second round
+
+| Change | Why | Gain alone, with 20M rows on three busy cores |
+|---|---|---|
+| The call codes its own bytes | A node codes its heavy calls one at a time. All of the file went through that, in four copies | It spares the builder 11 ns a row of serial work, and 14 more for a shuffled file, by its profile |
+| A heavy call's body is gathered in one array | Vert.x copied it three times on a loop that answers lookups | None that the noise let through |
+| A file in one request sorts its new rows as they come, and keeps its bitmaps in memory | Both followed the last byte | With 1.4M new rows, 0.24 to 0.61 s became 0.04 to 0.06 |
+| The rows that earlier nights added are listed while the file arrives | Removing one had every key of the differences looked up after the last byte | With 2.8M keys, 1.2 s became 0.13 for a paced file. At full speed the list wasn't ready, and it gained nothing. It costs about 0.3 µs a key at the holders, even if no such row goes |
+| Rows that a difference may hide are looked up as a lookup's are, in passes | One at a time, they were 30% of the comparison | Under 5% of a holder's time |
+| A shuffled row is compared as bytes | Unpacking both sides was a quarter of its time | Not timed alone |
+
+At 300M rows, 592e2386 took 11.4, 9.8 and 7.9 s on three nights, of which the later two removed what the last had added. The host took 3 to 4 cores throughout. **The second after the last byte is missed.**
+
+| Stage | Roofline | Night 1, s | Night 2 | Night 3 | What bounds it |
+|---|---|---|---|---|---|
+| The file arrives | That of a whole one. The holders need 2.4 CPU s | 8.7 | 8.1 | 6.7 | The sender and the host. On night 3 the holders took 19 CPU s, and nine cores idled |
+| The last chunks and the bitmaps | 0.03 s | 0.30 | 0.26 | 0.22 | Half is what the socket and the parser still held |
+| The run is sorted, sealed and saved | 100 MB: 0.05 s on 16 threads, and 0.1 for the disk | 0.85 | 0.73 | 0.33 | Probably cold code at first |
+| The keys that are gone | 0.02 s | 0.14 | 0.47 | 0.50 | The list was probably not ready. It now takes four slices at once, and is sifted by hashes |
+| The copies fetch the run | It overlaps the saving | 0.31 | 0 | 0.01 | Probably cold code |
+| The rounds and the commit | 0.1 s | 1.05 | 0.22 | 0.18 | The same, and syncs |
+
+## Why the checker saw no differences
+
+Its report listed only nightly files that were stored whole, and it was feared that the comparison had stopped working. It had not, but several things hid it:
+
+- The report counted differences among all "replaces with their changes counted". They now have their own line.
+- The table got another number of shards after its first file and then every minute, and such a file is stored whole. On a few cores only a file or two commits in a minute. Now one night in twelve does that.
+- Three in four of the files that were held for a fault were unlike the last on purpose. Now half are.
+- **The product** gave up on a file's first sample after a second, and took the next only after 32 MB, which is more than a small file's difference has room for. Chunks that passed during a slow sample
+  used that room up too. A sample is now asked for again with more patience, and those chunks wait for it. The builder logs why a file is stored whole.
+
+With `--only-nightly`, 37 faults in mid-stream and in folds then met 40 differences, 51 whole files and 14 merges, and no answer or count was wrong. `RECOVERY` failed at the last fault, by my mistake:
+I had changed the checkout, so two killed builders spent three minutes building it before they started.
+
 ## Left
 
-- Removing a row that an earlier night added has every key of the differences looked up after the last byte, now at the holders. The benchmark's files never do that, and real feeds will.
-- The changed rows could be sorted while they arrive, if the file comes in one request.
+- A holder needs about 2 µs on a busy core for each row that an earlier difference has, so each night of 1% adds about 5 CPU s at 300M rows. Late in a fold's cycle a comparison will cost more than a whole file. Only three nights were timed.
+- A shuffled row costs a holder a lookup, which is more than indexing it. Such a file can't be as fast as a whole one on the same cores.
+- A merge can hide a file's `duplicate_key`. A repeated row leaves only its number, so its cells are those that its key had at some moment of the upload. If a merge names that key meanwhile, the builder can't tell whether another row of it differs.
+  Telling would need every version of such keys, or their rows kept by whichever builder took the part. `DifferencesTest` has it as a known bug.
