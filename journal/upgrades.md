@@ -22,6 +22,8 @@ each table's old upload, after a nightly file and a merge, after sharding the la
 
 No row was lost or wrong. The first run did report missing rows, but its model was wrong: a row that a purge has erased doesn't return when its deletion is cleared.
 
+Two more clusters of 0.2.0, one with TLS and one on SeaweedFS, were killed at rest with a table of 1.5 million rows. Their exports were the same after the upgrade, and after a replace and its undo.
+
 ## Old programs
 
 193 of 0.2.0's own tests ran with its client and command line against new nodes. Five failed for changes that the changelog lists, one for the smaller cluster, and one because two tests shared a table.
