@@ -3,7 +3,6 @@ package almanac.server.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Reference;
 import org.junit.jupiter.api.Test;
 
 class CopyMemoryTest {
@@ -19,6 +18,6 @@ class CopyMemoryTest {
         memory.noteFree(free, 0);
 
         assertThat(memory.holdableBytes()).isEqualTo(before);
-        Reference.reachabilityFence(copy);
+        assertThat(copy.scope().isAlive()).isTrue();
     }
 }
