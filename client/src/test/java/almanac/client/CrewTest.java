@@ -32,8 +32,8 @@ class CrewTest {
     private final AtomicReference<Supplier<Answer>> crowded = new AtomicReference<>(() -> SAVED);
     private final FakeHttpNode first = new FakeHttpNode(request -> unlessCrowded(request, firstAnswers.get()));
     private final FakeHttpNode second = new FakeHttpNode(request -> unlessCrowded(request, SAVED));
-    private final FakeHttpNode entry =
-            new FakeHttpNode(request -> request.method().equals("POST") ? opening.get() : SAVED);
+    private final FakeHttpNode entry = new FakeHttpNode(
+            request -> request.method().equals("POST") ? opening.get() : unlessCrowded(request, SAVED));
     private Duration deadline = ClientOptions.DEFAULT.deadline();
 
     @AfterEach
@@ -164,10 +164,13 @@ class CrewTest {
         });
 
         assertThat(upload.putPart(CROWDED_PART, PART).required("part").asLong()).isOne();
+        assertThat(System.nanoTime() - endNanos).as("it was refused until then").isNotNegative();
     }
 
     private Answer unlessCrowded(FakeHttpNode.Request request, Answer usual) {
-        return request.target().endsWith("/" + CROWDED_PART) ? crowded.get().get() : usual;
+        return request.target().contains("/parts/" + CROWDED_PART)
+                ? crowded.get().get()
+                : usual;
     }
 
     private void costsOnePart(Answer fault) {
