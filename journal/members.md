@@ -44,7 +44,7 @@ old disks. So one has a more advanced log, which contradicts the choice. A repla
 - A forced start now needs half of an even number of voters, which meets each of their majorities. Before, the way out of two voters with one lost was to edit the file.
 
 With no spare, three voters shrink to two once the third is overdue. Those two had to sync each swap anyway, and now a reboot of either ends in a cold start, which one old disk can't mislead.
-The price is the rarer order: if one of the two is then lost for good and the third returns, a person must force the start. Five never shrink, since fewer would hold each swap.
+The price is the rarer order: if one of the two is then lost for good and the third returns, a person must force the start. On real processes, writes went on 5 to 6 s after each of the two was started without its proof. Five never shrink, since fewer would hold each swap.
 
 ## Stores (invariants 5 and 7)
 
@@ -142,7 +142,7 @@ These are from the three on 16 cores each, without archives of classes:
 | A pointer node is lost and replaced, with four restarts meanwhile | 10.8 | 32 of 82 |
 | A committer runs a tenth of the time; twice | 3.3 | 49 of 60 |
 
-The checker's lookups were over 5 ms in nearly every second even there, also before the first fault, so that count says nothing of healing. I didn't trace why edits stayed slow beside the slow committer. A client that keeps sending to it would do that.
+The checker's lookups were over 5 ms in nearly every second even there, also while a spare was merely being added, so that count says little of healing. I didn't trace why edits stayed slow beside the slow committer. A client that keeps sending to it would do that.
 
 ## Tests that changed
 

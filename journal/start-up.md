@@ -31,7 +31,7 @@ Six processes and four clients shared three cores. The target is 5 s, and it isn
 | The archive | 3.4, 5.6, 4.7 |
 | The archive, and a throwaway group that loads Ratis on another thread | 6.0, 5.7, 5.4. Dropped |
 
-Two later changes were not timed: `almanac node` reads only its own options, and the first replay of the log routes no changes.
+Since then `almanac node` reads only its own options, and the first replay of the log routes no changes. Neither was timed alone. With both and the archive, on five idle cores, six restarts cost 2.0 to 3.0 s.
 
 ## All nodes at once
 
@@ -77,7 +77,7 @@ After 110 s they were down to 0.3, and the outage brought them back to 1.5, prob
 | `MaxInlineLevel=4`, `FreqInlineSize=100` | 5.0 |
 | `FreqInlineSize=50`, `InlineSmallCode=700` on all nodes | 3.5 |
 | Those on pointer and store nodes; with only the second on committers too | 7; 6 |
-| **Those on pointer, store and commit nodes** | 3.1 |
+| **Those on pointer, store and commit nodes** | 3.1, 4.8, 3.5 |
 
 They cost 8 and 10% of the peak on one table: 32,300 and 27,700 edits a second, beside 35,100 and 30,800. So they are on only with fewer than two cores to a node.
 On eight cores at 1,500 edits a second, edits still waited 6 s. Without the options, those cores didn't carry that load before the outage.
