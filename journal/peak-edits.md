@@ -1,6 +1,6 @@
 # The peak of edits on one table, hop by hop
 
-A model did this work. **The peak is now 1.7 times that of 0.2.0, and about PostgreSQL's. The target of twice PostgreSQL's is still missed.**
+A model did this work. **At the median of three runs the peak is now 1.6 times that of 0.2.0, and 0.8 of PostgreSQL's. The target of twice PostgreSQL's is still missed.**
 
 **Problem.** 512 clients on one table got 7 to 21% fewer edits than from 0.2.0, and [nobody knew why](steady-load.md). Their rate is 512 over the round trip.
 
@@ -24,12 +24,13 @@ The last change took the mean number of runs from 16.3 to 12.8 on four cores, wh
 Three more changes have no switch, and were not timed alone. Each get matched its object's name against a regular expression, and split it twice.
 Each JSON body took a buffer of 8 KB, a tenth of the committer's garbage. And a deletion in a table with earlier files read its entry within the draft, which holds up the table. The benchmark's table has no such files.
 
-The plain command, after 15 s of warm-up, one run of 20 s each:
+The plain command, after 15 s of warm-up. The first run of each lasted 20 s. The others lasted 10 s, half an hour later on another such machine. **The worst new run is slower than the best of 0.2.0.**
 
-| | Edits/s | p50, ms | p99 | Over PostgreSQL's |
-|---|---|---|---|---|
-| 0.2.0 | 23,700 | 19.5 | 51 | 0.53 |
-| Now | 40,000 | 11.9 | 29 | 0.89 |
+| | Edits/s | p50, ms | p99 |
+|---|---|---|---|
+| 0.2.0 | 23,700, **25,000**, 32,400 | 19.5, 18.2, 14.7 | 51, 46, 33 |
+| Now | 40,000, **39,500**, 30,800 | 11.9, 12.2, 15.6 | 29, 24, 32 |
+| PostgreSQL | 45,000, **48,500**, 50,300 | | |
 
 ## Each hop beside its roofline
 

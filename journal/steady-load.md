@@ -102,3 +102,6 @@ The three serving nodes took 11.9 cores, with twelve event loops between them, t
 The generator fell so far behind that it could not check 79 million answers. **Of the other 204 million it called 38 wrong**, and the run's filter dropped their descriptions.
 The likely cause is that a node which has passed on another copy's answer [falls back on an older one](scale.md) if that copy is out of reach, which the benchmark counts as a version going back.
 On four cores, overload alone gave no such answer in 116 million. Freezing one serving node for a second, then the store, and then the other two gave 8, all of that kind, among the same errors as in the large run.
+
+A second large run carried 2.8 million keys and 24,400 edits a second. It checked 200 million answers, left 17 million unchecked, and found **no wrong row, but 2 versions that went back**. Both were lookups of the hot table with a `min_version`.
+The summary masked their numbers, so only the code says that each was still at that minimum or above.
