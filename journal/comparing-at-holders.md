@@ -93,7 +93,20 @@ Its report listed only nightly files that were stored whole, and it was feared t
   used that room up too. A sample is now asked for again with more patience, and those chunks wait for it. The builder logs why a file is stored whole.
 
 With `--only-nightly`, 37 faults in mid-stream and in folds then met 40 differences, 51 whole files and 14 merges, and no answer or count was wrong. `RECOVERY` failed at the last fault, by my mistake:
-I had changed the checkout, so two killed builders spent three minutes building it before they started.
+I had changed the checkout, so two killed builders spent three minutes building it before they started. A second run, from a checkout that stayed as it was, broke no promise in 15 faults, over 21 differences and 20 whole files.
+
+## In turn with plain replaces
+
+20M rows sent by curl, with one copy and no load, all on three cores. Time there follows CPU time.
+
+| Case | Pairs | A plain one, s | Times as long: median, and range | Target |
+|---|---|---|---|---|
+| A merge of 1,000 rows each second, so one or two in all | 5 | 1.3 to 2.2 | 1.04; 0.93 to 1.18 | 1.25 |
+| Two typed columns and `max_removed_percent` of 5, with 1% removed every other time | 8 | 1.5 to 2.1 | **1.12**; 1.05 to 1.29 | 1.1 |
+| The same with 4% removed and added | 5 | 1.3 to 2.2 | **1.24**; 1.22 to 1.37 | 1.1 |
+| Shuffled, with 1% changed and then with none | 2, after one plain | 1.4 | **3.5**; 3.4 to 3.6 | 1 |
+
+The holder took 310 to 320 ns for a shuffled row. Before the second round it took 440, on a busier machine.
 
 ## Left
 
