@@ -52,7 +52,53 @@ A client whose token reads all tenants still fetches all tables at its start.
 
 **The idle builder** took 0.26 cores, of which 0.14 were the full collection that it ran every minute. That now runs every five.
 
+## A restart that reads no dormant bytes
+
+The 500,000 tables above were tiny, which hid that a start read the whole file. Tables of 200 KB would have made that 10 GB for a node's 50,000.
+
+| Option | Verdict |
+|---|---|
+| Read only each slot's head | Each head says where the next is, so that is a wait for each table. Not built |
+| An index that is synced before and after each batch | Two syncs beside the edits' own. Not built |
+| **Copies over 4 KiB in a second file, and their labels in a third** | Chosen. A start reads 448 bytes for each. The second file is gone through afterwards, and what has no label is erased |
+
+Gaps were never joined, and a start cut them into steps of 128 KiB, so larger copies never fitted them again. They are joined now.
+
+`experiments/capacity/erase.py` purges tables and deletes tenants whose copies are dormant, small and large: while the node runs, while it is down, and after it has inherited them. In all twelve cases
+the rows had left the node's folder at the first look, and the others' were still there.
+
+| The serving node's restart, with no archive of classes | Seconds | Its CPU, s |
+|---|---|---|
+| 100 tables, four cores | 2.6 | 3.1 |
+| 500,000 tables of one row, 28,000 of them awake, two cores: before | 12.6, 16.3, 11.8 | 17.3 to 18.8 |
+| In turn with those: only awake tables are sorted, and the first map is decoded once for all listeners | 11.4, 11.5, 9.8 | 14.7 to 16.3 |
+| 50,000 tables with 2.6 GB, 5,000 of them mapped, in 1,200 MB on two cores | 7.5, 8.4, 8.3 | 13.3 to 14.6 |
+| In turn with those: 32 threads read the mapped files' ends first. Not kept | 8.3, 8.4, 7.7 | 13.7 to 15.2 |
+| Both on 32 cores, much of whose time the host took | 12.8, 13.1; and 13.5, 14.8 | 27 to 30 |
+
+**That misses 5 s, for want of processor time.** The stages for 500,000 tables are from one profile, and their limits are my estimates.
+
+| Stage | Seconds | Limit |
+|---|---|---|
+| The JVM, and the wait for the map | 3.5 | About 1.5 with an archive |
+| Checking the map, and a million records into the mirror | 2 | 0.3, at three cache misses each |
+| Telling the listeners | 1.5 | 0, since few have any use for a first map |
+| Matching 128 MB of dormant copies to it | 1.5 | 0.3 |
+| Listing the others, and loading them from the store | 2 | 0.5 |
+
+The collector and the compilers took half of the two cores meanwhile.
+
+## The idle builder
+
+It took 0.20 to 0.23 cores in each of four minutes, and 0.13 of that was full collections, one about every 12 s. Its young collections came by the clock and freed nothing, and ZGC makes one a full collection
+when old garbage seems the cheaper. So running the timed full one less often could not have helped. Builders now collect as other nodes do, and the idle one took 0.05, 0.05, 0.08 and 0.05.
+The serving, pointer, store and commit nodes took at most 0.06, 0.10, 0.05 and 0.07. The serving node's heap held 222 MB, and the store's 61.
+
+In six replaces of 30M rows each way, on two cores, the builder took 5.4 to 7.9 s of CPU, and 6.1 to 10.3 with the clock. Its heap now reaches 1 GB between collections.
+A comparison on 32 cores was lost to a slow host.
+
 ## What is left
 
-- The pointer node's three maps at a cold start.
+- The pointer node's three maps at a cold start. All five nodes took 52 and 61 s on two cores.
+- A copy with mapped files gets its snapshot from the store at each start.
 - Every node still keeps a record for each tenant and token.

@@ -128,9 +128,91 @@ which are parsed and answered on the same loops. That was not traced. They no lo
 
 **Cold tables** need two reads a key, since all their indexes together are 1.4 times the memory. They are 1.1 ms over the bare disk for as many blocks, and 2.6 over it for one a key.
 
+## One read for a key
+
+| For keyed data files | Verdict |
+|---|---|
+| Hold their indexes | 11% of their bytes, which is a third of the memory here |
+| Guess the page from the hash | The checks are in the index, so reads would go unchecked |
+| **An outline: an offset and one folded check for each KB of records** | Chosen. It takes 0.7%, out of what was left to the system's cache, and is made from the index alone |
+| A filter beside it, for absent keys | 3% more, and every file would have to be read whole. Not built, so an absent key costs a read |
+
+ABRESULT
+
+A cold row set still costs two reads. Its rows lie in the order of their upload, so naming a row's page takes some 10 bits or more, and telling absent keys 8 more. That is an eighth of the copy, or two thirds of the memory at five times.
+
+## The final runs
+
+Both were on 32 cores with 3,000 tables and a heap of 384 MB, and ran to their final checks: 45 and 36 million answers, none wrong. The first was traced by `experiments/capacity/trace.py`.
+
+| 2,048 MB | Hot, median / p99 of each 10 s, ms | Cold | The generator's lateness | The four loops' spells of over 1 ms: running / waiting for a core, ms |
+|---|---|---|---|---|
+| Steady | 0.30 / 1.14, 1.26 | 1.27 / 5.9, 6.4 | 0.50 | 31 / 117 |
+| A scan of 363,000 keys a second | 0.34 / 3.68, 2.99 | 1.94 / 8.4, 7.3 | 1.78 | 474 / 2,317 |
+| A replace of 3.1 s | 0.40 / 6.40 | 2.26 / 39 | 1.72 | 38 / 187 |
+| No limit: steady | 0.32 / 1.50, 1.12 | 0.46 / 3.2, 3.4 | 0.53 | 250 / 111 |
+| No limit: a scan of 1,620,000 | 0.54 / 7.33, 3.10 | 0.52 / 5.3, 4.0 | 1.01 | 21,664 / 4,201 |
+| No limit: a replace of 2.2 s | 0.36 / 3.82 | 0.56 / 5.6 | 1.72 | 155 / 158 |
+| The bare disk, with one block a key and with two | | 0.36 / 3.9 and 0.51 / 4.0 | | |
+
+**My suspect was wrong.** Beside a cold scan, the requests of 1,000 keys are a sixth of the loops' long spells. The rest is waiting for a core, on a machine with most of its cores idle. The sender waited so too, for 651 ms.
+No loop waited for the disk or for memory, locks took 5 ms, and no safepoint took a millisecond. Only with all in memory do those requests fill the loops.
+
+| Stage of a hot lookup beside the scan, p99 in ms | Measured | Limit |
+|---|---|---|
+| The generator sends | 1.8 | 0.5, as when steady. It alone takes all of the target's 1.8 |
+| The loop gets a core, answers, and is heard | About 1.5 to 1.9 more | 0.7, as when steady |
+
+So I tried the scheduler, on two cores, for 8 s each. The hot p99 beside the scan was 5.2 and 5.3 ms as it is, 4.5 with turns of 100 µs for the loops, 5.2 with 3 ms for bulk threads too, 5.9 with `SCHED_IDLE` for those,
+and 4.8 with that and short turns for loops and sender. None is clear of the noise, and none was kept. The second run repeated them on 32 cores, but a time limit cost that part of its output.
+Two replaces in it, under such variants, had hot p99s of 2.7 and 2.9 ms. Why Linux leaves the loop waiting beside idle cores is not known.
+
+**The least memory.** In the first run the node held 1,074 MB, but only 989 after the replace, and its hot set had 1,024. With the disk stalled, the hot p99 was then 901 ms. What the replace left behind was not traced.
+The second run had 12,800 MB of copies and a hot set of 1,280. After three replaces its limit was lowered under a stalling disk:
+
+| Limit, MB | 2,560 | 2,480 | 2,400 | 2,320 |
+|---|---|---|---|---|
+| Held, MB | 1,439 | 1,364 | 1,292 | 1,220 |
+| Hot p99, ms | 0.84 | 0.82 | 0.79 | 868 |
+
+## The soak
+
+```sh
+bin/almanac bench capacity --memory 832 --hot 0.2 --tables 3000 --rows 5M --keys 6000 --edits 20 --duration 3600 \
+  --phases steady,steady,scan,steady,replace,stall,move --setting history_seconds=120 --setting undo_seconds=120 --setting idempotency_seconds=120
+```
+
+Seven nodes and the generator shared two cores of a busy machine. The serving node had ZGC, and the others the serial collector.
+
+**The first ended after 19 minutes, when the kernel killed the serving node.** It had started a second JVM to archive its classes, which took 310 MB of the same cgroup faster than held tables were let go of.
+No shorter run could have met that. A node now makes no archive with less than 1 GB free.
+
+The second ran for 62 minutes, and none of 123 million answers was wrong. These are medians, with latencies and CPU from the quiet phases.
+
+| From minute | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|
+| Hot median, ms | 0.28 | 0.28 | 0.27 | 0.28 | 0.26 | 0.27 |
+| Hot p99 | 1.54 | 1.67 | 1.83 | 1.88 | 1.71 | 2.17 |
+| Cold p99 | 5.1 | 5.9 | 6.9 | 9.8 | 6.5 | 8.0 |
+| All of the serving node's CPU for each request, µs | 536 | 504 | 457 | 488 | 452 | 500 |
+| Its heap after collection, MB | 86 | 90 | 92 | 92 | 92 | 94 |
+| Its anonymous memory beside held tables | 270 | 268 | 274 | 275 | 277 | 273 |
+| Its files | 2,689 | 2,689 | 2,689 | 2,689 | 2,689 | 2,689 |
+| The store's MB | 4,251 | 4,320 | 4,326 | 4,331 | 4,330 | 4,335 |
+| A pointer node's resident MB | 278 | 313 | 351 | 390 | 471 | 513 |
+
+The p99s rose by more than the 10% allowed. The CPU for a request did not, and the machine ran a whole test suite in the last ten minutes, so I suspect the machine.
+Most of the pointer node's growth was its old generation, which the serial collector first collected after about 45 minutes. It was level from then on. But 72 MB were live, against 24 at the start, and one sample doesn't show that this is bounded.
+
+**In 14 of 23 stalls the hot tables waited for the disk.** They took 174 MB, and the held bytes sank from 191 to 157 between full collections. A small file's copy that was let go of kept its memory until then, which looked like
+less room, for which the next was let go of. That memory now counts as room, up to a bound. The second run on 32 cores had this, but the soak was not repeated.
+
+Reading the code found two more faults. A purged row stayed in the cache of rows for as long as its tenant looked up other keys, so pages now age, and erase within 20 minutes what nobody finds.
+And lookups of over 1,024 keys waited for the disk on the few threads that compute.
+
 ## Not built
 
 - Direct reads, submitted together, would spare most of the 30 to 66 µs of processor time that a read through a mapping takes here. Scans would lose the system's cache.
-- A keyed data file has no filter, and is held whole or not at all. So on the disk it costs two reads for an absent key too.
+- Counts, digests and a rebase's reads of a cold copy still wait for the disk on the threads that compute. Light lookups don't use those.
 - Codecs count toward a node's tables, but stay on the heap however cold.
 - Serving nodes that share a host don't count each other's files, so they may not notice that memory is scarce.
