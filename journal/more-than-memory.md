@@ -137,7 +137,8 @@ which are parsed and answered on the same loops. That was not traced. They no lo
 | **An outline: an offset and one folded check for each KB of records** | Chosen. It takes 0.7%, out of what was left to the system's cache, and is made from the index alone |
 | A filter beside it, for absent keys | 3% more, and every file would have to be read whole. Not built, so an absent key costs a read |
 
-ABRESULT
+Two runs went side by side on two cores each, with the same 2.4 GB in 832 MB and 1,500 cold keys a second. In three spans of 20 s, the build from before had 1,576, 1,447 and 1,392 reads a second, and the last one
+1,145, 1,066 and 1,057. The cold median fell from 1.04 ms to 0.92, and the p99 showed nothing. I had expected half the reads. But keys of one lookup share the pages of a small index, and some tables are row sets.
 
 A cold row set still costs two reads. Its rows lie in the order of their upload, so naming a row's page takes some 10 bits or more, and telling absent keys 8 more. That is an eighth of the copy, or two thirds of the memory at five times.
 
