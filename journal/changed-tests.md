@@ -53,3 +53,5 @@ Another model that had written none of them judged these, by reading. Tests that
 | `WatermarkTest.keepsNoRows`, `FakeDisk` | Stricter. A pointer with rows inside is tried too, and the fake shelf gives only the heads of what it inherits |
 | `ColleaguesTest`, `CrewTest`, `DifferencesTest`, `RowMatcherTest`, `ShelfFileTest`, `Scene` | The same assertions, through new names, helpers or signatures |
 | The checker's nightly table | The same checks, on another workload. Half of the mid-stream faults meet a file like the last, not a quarter, and the shards change once in twelve files, not each minute. So differences are met more often, and whole files and changes of shards less |
+| `SlowNodesTest.slowBuilderAndSlowCopyComeLast`, the crowded part of `CrewTest` | Stricter, by further assertions |
+| `PurgesTest.editsDuringAPurge…` | Unchanged. The purge was changed for it, and now has more rounds at the simulation's sizes, though not at the real ones |
