@@ -18,7 +18,7 @@ Everything shared four cores, of which the checker's 13 processes want about twi
 
 | Check | Size |
 |---|---|
-| The checker | 12 runs: streams, ends of uploads, backups, disks, S3 and its outages, TLS, erasures, healing, commits, nightly files and planned stops. Not zones or `check-hosts` |
+| The checker | 13 runs with 91 faults and steps: streams, ends of uploads, backups, disks, S3 and its outages, TLS, erasures, healing, commits, nightly files and planned stops. Not zones or `check-hosts` |
 | Gzip from gzip, pigz, bgzip, igzip, libdeflate, 7-Zip and zlib, with flushes and many members | 18 files of 4 to 10 MB, each also cut, flipped, holed or extended in six ways |
 | A table against a model, while the memory that nodes saw turned scarce and plentiful: replaces, differences, merges, undos, purges, drops, 1 to 64 shards, kills and pauses | 1.3 million keys of lookups. Every key and the export were compared before and after, once with 1.4 million rows |
 | Whole files of 10 million rows over standing puts, patches and deletions, with edits and a merge near the last byte | 4 files, and about 290,000 edited keys after each |
