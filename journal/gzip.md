@@ -39,7 +39,7 @@ Taking a second literal from the same load, with one loop for all copies, moved 
 
 ## The result, and its price
 
-From gzip to packed frames on three cores, in turn, a row of digits took 63 ns where it had taken 110, with no more CPU time. **It was not timed on many cores,** so the time for 8 GB is not known.
+From gzip to packed frames on three cores, in turn, a row of digits took 63 ns where it had taken 110, with no more CPU time. On 32 cores, 8 GB [later took 6.4 s](senders.md#each-way-at-size).
 
 | Other data, ns a byte | zlib | Ours alone | On three cores |
 |---|---|---|---|

@@ -39,6 +39,31 @@ An upload of 1,000 rows, small; medians of five or seven.
 
 The first upload of a build lists its classes, and a process in the background archives them in 4 s. So that upload gains nothing, and neither does a fresh container.
 
+## Each way at size
+
+A new table of 300M rows with one copy and no load, in seconds until acknowledged. They ran in this order, on one new cluster.
+
+| | curl | `almanac upload` |
+|---|---|---|
+| CSV | 10.1, as the cluster's first upload | 8.9 |
+| gzip | 6.4 | 21.6 |
+
+**That was before reading ahead and the larger pieces of gzip, which were never timed at size.** Nor were zstd, Parquet, JSON Lines, curl under the load, or the Java client after these changes.
+The command's gzip parts came in waves of 3 s, which was not traced.
+
+## Other styles beside 0.2.0
+
+`styles`, with files of 4 GB and the load's rates on 300 tables. One run each, while the host took one or two cores on average.
+
+| | Live, s | 0.2.0 | Times as fast; the target is 1.7 | After the last byte, s | Within the guards |
+|---|---|---|---|---|---|
+| UUID keys, 78M | 4.67 | 7.94 | 1.70 | 1.03, against 1.51 | Neither |
+| Host names, 57M | 6.60 | 8.59 | **1.30** | **1.65**, against 1.12 | Neither |
+| Free text, 24M | 3.01 | 5.70 | 1.89 | 0.39, against 0.64 | Only now |
+
+Both runs were stopped before the 50 columns had a result. Three copies of the UUID keys took 6.2 GB, against 15.7. The later styles had under half too, but their figures include files of dropped tables.
+The index unpacks each host name by itself, to hash it. That is a suspect for their slow end, and was not traced.
+
 ## The quiet load
 
 `firsts` loads 100M rows into a new cluster several times. RocksDB took 5.6 s on another such machine.
@@ -59,6 +84,25 @@ A rehearsal with made-up rows was not built. It would cost each start seconds of
 `turns.py` schedules the bulk threads in another way for each replace. The large run was lost to [a slow store](store-bulk-writes.md#later-stalls-that-are-not-the-uploads).
 In three small rounds, long turns and cores of their own changed nothing, and `SCHED_IDLE` was worse. With long turns and a lighter session for the builder, about half as many lookups took over 5 ms.
 That is too little evidence for something that starves uploads beside a busy program, so nothing was changed. The generator itself was late about as often as lookups were slow.
+
+## Each stage beside its roofline
+
+For 300M rows of digits, unless it says otherwise. The job's rows are from [its last trace](main-job-cpu.md), and the CPU's from the third quiet load above. Most bare figures are from [the first trace](main-job.md).
+
+| Target | Stage | Now | Bare | What bounds it, and what was tried |
+|---|---|---|---|---|
+| 6 s; [the full case misses it](main-job-runs.md) | Arrival | 5.1 s; 4.0 at the quiet rate | 1.4 to 2.1 | One connection's two threads, and their waits for a core. Reno, rarer wakings, `splice` |
+| | The index | 0.9 s | 0.2 | Instructions, then shipping. Groups, fewer files, hashing early |
+| | Rebase and commit | 0.25 s | 0.15 | Syncs. A practice round |
+| 250 ns a row. It is 230 with one copy and no load, and **about 300** in the job | SHA-256, parsing and packing | 81 ns | 30 | [Scalar instructions](parsing-and-packing.md) |
+| | The builder's sockets | 19 ns | 9 | The kernel's copies |
+| | Joining, summing, cutting and sealing | 26 ns | 8 | Passes over memory. Buffers that are used again might save 12 |
+| | The store | 23 ns | 7 | Copies through the kernel |
+| | One copy and its index | 48 ns | 14 | As the index above |
+| | The builder's other threads, the committer and the pointer nodes | 33 ns | About 0 | Not split further |
+| 20 bytes a row | A copy | 17 | | Met |
+| 2.5 times RocksDB | 100M rows | **4.9 s** at first, then 1.9 | 0.7 for the socket | Cold code, as above |
+| 1.7 times 0.2.0 | Other styles | **1.3** to 1.9 | | Finding symbols is a third of packing text |
 
 ## Left
 
