@@ -132,9 +132,15 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             // so many optimizing compilers would more than double the time to start.
             return List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:TieredStopAtLevel=1");
         }
-        // Beside this clock, a node collects as its HeapGoal asks. A builder has the most to go through.
-        int majorSeconds = onlyBuilds(node) ? 300 : 60;
-        return List.of("-XX:+UseZGC", "-Xms128m", "-XX:-ZProactive", "-XX:ZCollectionIntervalMajor=" + majorSeconds);
+        // An upload makes gigabytes of garbage a second, and goes faster in memory that has been touched before. Any
+        // other node collects as its HeapGoal asks.
+        return onlyBuilds(node)
+                ? List.of(
+                        "-XX:+UseZGC",
+                        "-Xms128m",
+                        "-XX:ZCollectionIntervalMinor=0.5",
+                        "-XX:ZCollectionIntervalMajor=300")
+                : List.of("-XX:+UseZGC", "-Xms128m", "-XX:-ZProactive", "-XX:ZCollectionIntervalMajor=60");
     }
 
     private List<String> addedOptions(NodeConfig node) {
