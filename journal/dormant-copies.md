@@ -91,11 +91,12 @@ The collector and the compilers took half of the two cores meanwhile.
 ## The idle builder
 
 It took 0.20 to 0.23 cores in each of four minutes, and 0.13 of that was full collections, one about every 12 s. Its young collections came by the clock and freed nothing, and ZGC makes one a full collection
-when old garbage seems the cheaper. So running the timed full one less often could not have helped. Builders now collect as other nodes do, and the idle one took 0.05, 0.05, 0.08 and 0.05.
+when old garbage seems the cheaper. So running the timed full one less often could not have helped. Collecting as other nodes do (36a99e1d), the idle one took 0.05, 0.05, 0.08 and 0.05.
 The serving, pointer, store and commit nodes took at most 0.06, 0.10, 0.05 and 0.07. The serving node's heap held 222 MB, and the store's 61.
 
-In six replaces of 30M rows each way, on two cores, the builder took 5.4 to 7.9 s of CPU, and 6.1 to 10.3 with the clock. Its heap now reaches 1 GB between collections.
-A comparison on 32 cores was lost to a slow host.
+In six replaces of 30M rows each way, on two cores, the builder took 5.4 to 7.9 s of CPU, and 6.1 to 10.3 with the clock. Its heap reached 1 GB between collections.
+A comparison on 32 cores was lost to a slow host. In a second, of one run each, the warm builder took 47 CPU s for the main job, against 37 with the clock. That is thin evidence, but the main job counts for more, so the clock is back.
+It should run only while an upload does, which is not built.
 
 ## What is left
 
