@@ -4,6 +4,23 @@ A model ran these: `bin/almanac bench replace --copies-dir /dev/shm --sample 20k
 No run was left out, and no answer was wrong or lost. A p99 is that of the worst 10 s, on the replaced table or the others. The host's share is over the whole run of two to four minutes, loading included.
 [Earlier runs](main-job.md) took 8.5 s.
 
+## 6d564c75
+
+The host was calmer than for the runs below, whose one calm run took as long as these. So the lower median is no gain of the code's.
+
+| Run | Live, s | After the last byte, s | Lookup p99, ms | Edit visible p99, ms | The generator's lateness, p99, ms | Taken by the host, CPU s |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 23.01 | 10.47 | 8.6 | 737 | 3.8 | 34 |
+| New | 9.88 | 1.98 | 14.9 | 90 | 5.5 | 134 |
+| 0.2.0 | 13.51 | 2.23 | 2.8 | 109 | 1.5 | 11 |
+| New | 7.18 | 1.51 | 3.8 | 73 | 1.9 | 9 |
+| 0.2.0 | 13.54 | 2.22 | 2.6 | 48 | 1.2 | 3 |
+| New | 6.36 | 1.22 | 3.4 | 74 | 1.6 | 1 |
+| 0.2.0 | 13.27 | 2.10 | 2.6 | 76 | 1.1 | 1 |
+| New | 6.49 | 1.34 | 3.8 | 80 | 1.7 | 1 |
+| 0.2.0 | 13.20 | 2.07 | 2.9 | 48 | 1.2 | 1 |
+| New | 6.23 | 1.45 | 3.7 | 66 | 1.7 | 2 |
+
 ## d394cd59
 
 | Run | Live, s | After the last byte, s | Lookup p99, ms | Edit visible p99, ms | The generator's lateness, p99, ms | Taken by the host, CPU s |

@@ -105,3 +105,13 @@ On four cores, overload alone gave no such answer in 116 million. Freezing one s
 
 A second large run carried 2.8 million keys and 24,400 edits a second. It checked 200 million answers, left 17 million unchecked, and found **no wrong row, but 2 versions that went back**. Both were lookups of the hot table with a `min_version`.
 The summary masked their numbers, so only the code says that each was still at that minimum or above.
+
+Three more runs, of 6d564c75 on 32 cores of a Xeon, tested that cause. For the last two, `Lookups.lookup` threw where it falls back.
+
+| | Keys and edits a second | Checked | Wrong | Lookups refused with `version_not_reached` while measuring |
+|---|---|---|---|---|
+| With the fallback | 5.7M and 38,300 | 304M | 104 | 0 |
+| Without | 5.4M and 34,700 | 291M | 0 | 246 |
+| Without | 5.6M and 32,900 | 302M | 0 | 228 |
+
+The ten examples that the first printed were all a node going back, and each met its `min_version`. So the fallback should go. It is still there, since lookups must go on through an outage, and the checker has not tried that without it.

@@ -21,6 +21,7 @@ On a busy machine, with nginx and a cluster of six nodes.
 | 10,000 URLs of 200 rows, `--once`, with a heap of 512 MB | 21 s to make all tables. 8.6 s when none had changed, with one 304 each |
 | Two processes, ten files that change at random, a kill every six seconds | 53 versions. Each was newer than the one before, and the last was the source's |
 
-A file that changes more often than every 2 s is never loaded until it pauses. 10,000 sources in a bucket were not timed, nor a large file.
+A file that changes more often than every 2 s is never loaded until it pauses. 10,000 sources in a bucket were not timed.
+A URL of 20M rows and 544 MB took 6.2 s on 32 quiet cores, and 1.5 s unchanged, each with the command's start. `almanac upload` took 2.0 s for that file. Each ran once.
 
 Another model later ran 8,000 URLs and 2,000 objects in SeaweedFS, of 20 rows each, with everything on three cores. The first pass took 56 s, and an unchanged one 25 s.
