@@ -21,7 +21,7 @@ them enrichment's.
 | One commit's changes can be gigabytes of JSON | Split a commit over pages, where a client that follows `version` would never get past it. Stream | Stream, reading the commit in parts |
 | No room | Refuse at once. Wait | Heavy work waits 1 s for a turn and 1 s for room. Otherwise a batch of 190 medium lookups would fail in part |
 | A flood of small edits | Only the share of memory | fairness.md measured that shares of room don't share time: 580 ms against 76. So the budget has one kind of queue, `Lines`, with one deadline and one refusal. Heavy work has four turns in it, and edits have `EditWindow`, which is what remains of `FloodGate`: a number, with no queue of its own |
-| Idle connections | Refuse new ones past a bound, which lets anyone who reaches the port shut out tenants and peers. Close the oldest | Close those longest without a reply. A timer adds them up, so a request pays two field writes |
+| Idle connections | Refuse new ones past a bound, which lets anyone who reaches the port shut out tenants and peers. Close the oldest | Close those that began with a long head, and then those longest without a reply. By age alone, a flood of such heads closed the tenants' kept connections first. A timer adds them up, so a request pays two field writes |
 | A silent builder | Give up after 1.5 s, as before. Wait for ever | See the wrong guesses |
 | A request that killed a node | Remember its key and refuse it, which fails innocent batches after each crash. Don't pass it on | Ping before and after a heavy call, and give 503 if the node fell silent with it. A client's retry still reaches the next node, so this only slows a cascade; the charges are the defence |
 

@@ -150,6 +150,9 @@ class HeavyUseTest extends ApiContract {
 
     @Test
     void idleConnectionsAreChargedAndTheOldestGiveWay() throws Exception {
+        Wire keptAlive = Wire.request(http, "GET /health");
+        wires.add(keptAlive);
+        assertThat(keptAlive.reply().status()).isEqualTo(200);
         String head = "GET /health HTTP/1.1\r\nHost: almanac\r\nX-Padding: " + "x".repeat(30_000);
         for (int client = 0; client < 2000; client++) {
             wires.add(new Wire(http.node().getHost(), http.node().getPort()).send(head));
@@ -163,7 +166,8 @@ class HeavyUseTest extends ApiContract {
         }
         assertThat(usedBytes).isBetween(40L << 20, 64L << 20);
         assertThat(wires.getLast().send("\r\n\r\n").reply().status()).isEqualTo(200);
-        assertThat(wires.getFirst().skipRest()).isZero();
+        assertThat(wires.get(1).skipRest()).isZero();
+        assertThat(keptAlive.send(head + "\r\n\r\n").reply().status()).isEqualTo(200);
     }
 
     @ParameterizedTest

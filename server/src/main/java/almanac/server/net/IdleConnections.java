@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 
 /**
  * Charges the connections that have no request in hand, with the unfinished heads that they have sent. When they hold too
- * much, those that have gone longest without a reply are closed. Refusing new ones instead would let anyone who can reach
+ * much, those that began with a long head are closed, and then those that have gone longest without a reply. Refusing new ones instead would let anyone who can reach
  * the port shut out the tenants, and the other nodes. Any thread.
  */
 public final class IdleConnections implements AutoCloseable {
@@ -38,9 +38,11 @@ public final class IdleConnections implements AutoCloseable {
     private static final int PART_OF_BUDGET = 4;
     private static final long SWEEP_MILLIS = 100;
 
-    private static final Comparator<Idle> OLDEST_FIRST = Comparator.comparingLong(Idle::sinceSweep);
+    private static final Comparator<Idle> CLOSING_ORDER = Comparator.comparing((Idle idle) -> !idle.hoards)
+            .thenComparingLong(Idle::sinceSweep)
+            .thenComparingLong(idle -> idle.connection.openedNanos);
 
-    private record Idle(Connection connection, String payer, long sinceSweep, long bytes) {
+    private record Idle(Connection connection, String payer, boolean hoards, long sinceSweep, long bytes) {
         /** Returns what that frees. */
         long close() {
             connection.closeIfIdle();
@@ -87,7 +89,11 @@ public final class IdleConnections implements AutoCloseable {
         List<Idle> idle = connections.stream()
                 .filter(connection -> connection.isIdle.getAsBoolean())
                 .map(connection -> new Idle(
-                        connection, connection.payer.get(), connection.answeredAtSweep, connection.heldBytes()))
+                        connection,
+                        connection.payer.get(),
+                        connection.hoards(),
+                        connection.answeredAtSweep,
+                        connection.heldBytes()))
                 .toList();
         Map<String, Long> held = withinRoom(withinPart(idle));
         charge.force(sum(held) - charge.bytes());
@@ -99,7 +105,7 @@ public final class IdleConnections implements AutoCloseable {
         if (excess <= 0) {
             return idle;
         }
-        Deque<Idle> left = idle.stream().sorted(OLDEST_FIRST).collect(toCollection(ArrayDeque::new));
+        Deque<Idle> left = idle.stream().sorted(CLOSING_ORDER).collect(toCollection(ArrayDeque::new));
         while (excess > 0) {
             excess -= left.remove().close();
         }
@@ -120,7 +126,7 @@ public final class IdleConnections implements AutoCloseable {
         long excess = sum(held) - Math.max(room, sum(heldWithRoom)) - budget.reservedBytes() / 2;
         if (excess > 0) {
             Map<String, Deque<Idle>> left =
-                    idle.stream().sorted(OLDEST_FIRST).collect(groupingBy(Idle::payer, toCollection(ArrayDeque::new)));
+                    idle.stream().sorted(CLOSING_ORDER).collect(groupingBy(Idle::payer, toCollection(ArrayDeque::new)));
             Queue<String> grownMost = new PriorityQueue<>(Comparator.comparingLong(
                     payer -> heldWithRoom.getOrDefault(payer, 0L) - held.getOrDefault(payer, 0L)));
             grownMost.addAll(held.keySet());
@@ -145,6 +151,8 @@ public final class IdleConnections implements AutoCloseable {
         final BooleanSupplier isIdle;
         final BooleanSupplier keepsInput;
         final Supplier<String> payer;
+        final long openedNanos = System.nanoTime();
+        boolean wasAnswered;
         long answeredAtSweep = sweeps;
         int unansweredBytes;
 
@@ -159,6 +167,10 @@ public final class IdleConnections implements AutoCloseable {
             return CONNECTION_BYTES + (keepsInput.getAsBoolean() ? unansweredBytes : 0);
         }
 
+        boolean hoards() {
+            return !wasAnswered && unansweredBytes > CONNECTION_BYTES;
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             if (message instanceof ByteBuf bytes) {
@@ -169,6 +181,7 @@ public final class IdleConnections implements AutoCloseable {
 
         @Override
         public void flush(ChannelHandlerContext context) {
+            wasAnswered = true;
             answeredAtSweep = sweeps;
             unansweredBytes = 0;
             context.flush();
