@@ -111,7 +111,7 @@ It was not timed at 300M rows, where a warm index takes 0.9 to 1.2 s.
 
 The plain replace that was to stand beside these lost up to 13 cores to its host, took 64 s, and ended with `WRONG`. The script had cut the examples off. Four smaller runs on three cores tried to repeat it, with ever more load and paused nodes.
 Only the last did, where edits waited two minutes: 1,201 of its 1,202 findings came from edits that got 429 for a minute, after which the benchmark gives up. No row was wrong among the 4.7M answers that could be checked.
-The other was a node that replied with an older version than before. By the code, that is its [fallback after a forwarded lookup](../docs/known-issues.md#forwarded-lookups), but it was not traced.
+The other was a node that replied with an older version than before. By the code, that is its [fallback after a forwarded lookup](bugs/forwarded-lookups-went-back.md), but it was not traced.
 
 ## Left
 

@@ -53,8 +53,8 @@ The benchmark found this twice. Each copy kept its promise, but a RESP client ca
 - At ten times the traffic, 251 answers in 486M, all on hot tables in the first seconds. That fits the balancer moving them,
   and the former holder forwarding to a copy a few versions behind. The cause was inferred, and then reproduced in the simulation.
 
-A serving node now remembers the newest version that it passed on or gave up, and asks for at least that. If no copy has it, an
-older answer still beats none. The next run at ten times found none in 606M, though the balancer had changed too.
+A serving node now remembers the newest version that it passed on or gave up, and asks for at least that. If no copy had it, it gave an
+older answer, which [was a mistake](bugs/forwarded-lookups-went-back.md). The next run at ten times found none in 606M, though the balancer had changed too.
 
 ## 6. A relay poisoned its connection
 

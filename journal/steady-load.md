@@ -114,4 +114,4 @@ Three more runs, of 6d564c75 on 32 cores of a Xeon, tested that cause. For the l
 | Without | 5.4M and 34,700 | 291M | 0 | 246 |
 | Without | 5.6M and 32,900 | 302M | 0 | 228 |
 
-The ten examples that the first printed were all a node going back, and each met its `min_version`. So the fallback should go. It is still there, since lookups must go on through an outage, and the checker has not tried that without it.
+The ten examples that the first printed were all a node going back, and each met its `min_version`. So [the fallback is gone](bugs/forwarded-lookups-went-back.md).

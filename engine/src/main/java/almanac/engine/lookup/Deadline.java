@@ -19,10 +19,4 @@ record Deadline(long arrivalMillis, long waitEndMillis, long barrierEndMillis, l
                 arrivalMillis + Math.max(millis, BARRIER_MILLIS),
                 arrivalMillis + Lookups.MAX_WAIT_MILLIS);
     }
-
-    /** For a first try, which leaves half of the time for a second. */
-    Deadline halfWithoutWait(long nowMillis) {
-        long halfwayMillis = (nowMillis + endMillis) / 2;
-        return new Deadline(arrivalMillis, nowMillis, Math.min(barrierEndMillis, halfwayMillis), halfwayMillis);
-    }
 }

@@ -266,18 +266,19 @@ public final class Lookups {
         long floor = copies == null ? 0 : copies.floor(lookup.table());
         TableView passedOver = ownFirst ? null : shardedViewOf(lookup.table());
         floor = Math.max(floor, passedOver == null ? 0 : passedOver.version());
-        if (floor > lookup.minVersion()) {
-            try {
-                Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, 0);
-                return fromAnyCopy(atFloor, allowance, deadline.halfWithoutWait(node.nowMillis()), ownFirst);
-            } catch (AlmanacException e) {
-                // With the copy that gave that version out of reach, an older answer is better than none.
-                if (e.code() != ErrorCode.VERSION_NOT_REACHED && e.code() != ErrorCode.UNAVAILABLE) {
-                    throw e;
-                }
-            }
+        if (floor <= lookup.minVersion()) {
+            return fromAnyCopy(lookup, allowance, deadline, ownFirst);
         }
-        return fromAnyCopy(lookup, allowance, deadline, ownFirst);
+        try {
+            Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, lookup.waitMillis());
+            return fromAnyCopy(atFloor, allowance, deadline, ownFirst);
+        } catch (AlmanacException e) {
+            // The client didn't ask for that version.
+            throw e.code() != ErrorCode.VERSION_NOT_REACHED
+                    ? e
+                    : ErrorCode.UNAVAILABLE.because("This node has answered from version " + floor + " of "
+                            + lookup.table() + ", and reaches no copy that has it. Try again, or ask another node.");
+        }
     }
 
     /** Null if it takes a barrier, or no copy is within reach. */

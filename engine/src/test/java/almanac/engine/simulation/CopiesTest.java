@@ -182,6 +182,34 @@ class CopiesTest {
     }
 
     @Test
+    void laggingNodeRefusesRatherThanGoBackWhileTheCopiesAheadAreSilent() {
+        Scene.large(scene -> {
+            Machine lagging = scene.cluster.machine("serve-1");
+            scene.replace("", file(4, "1"));
+            scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
+            Network.Hold news = scene.network.holdReplies(
+                    starting("feed").and(message -> message.from().equals(lagging.id)));
+            scene.put("k0", "a=2");
+            assertThat(versionFrom(scene, lagging, 2)).isEqualTo(2);
+
+            scene.isolate(scene.cluster.machine("serve-2"));
+            scene.isolate(scene.cluster.machine("serve-3"));
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, lagging, 0));
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, lagging, 1));
+
+            news.release();
+            assertThat(versionFrom(scene, lagging, 0)).isEqualTo(2);
+        });
+    }
+
+    private static long versionFrom(Scene scene, Machine asked, long minVersion) {
+        Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), minVersion, 2000);
+        return scene.outside
+                .await(asked.serve(engine -> Readers.lookUp(engine, lookup)))
+                .version();
+    }
+
+    @Test
     void nodeThatGivesUpItsCopyAnswersNoOlderThanThatDid() {
         Scene.large(scene -> {
             Machine leaving = scene.cluster.machine("serve-1");
