@@ -5,13 +5,9 @@ void main(String[] args) throws IOException {
     try (Almanac almanac = Almanac.connect(args[0], args[1])) {
         for (String line; (line = IO.readln()) != null; ) {
             Csv file = Csv.of(Path.of(line.split(" ")[1]));
-            IO.println(almanac.table(line.split(" ")[0]).replace(switch (line.replaceAll(".*\\.", "")) {
-                case "gz" -> file.gzipped();
-                case "zst" -> file.zstdCompressed();
-                case "parquet" -> file.parquet();
-                case "jsonl" -> file.jsonLines();
-                default -> file;
-            }).rows());
+            file = line.contains(".parquet") ? file.parquet() : line.contains(".jsonl") ? file.jsonLines() : file;
+            file = line.endsWith(".gz") ? file.gzipped() : line.endsWith(".zst") ? file.zstdCompressed() : file;
+            IO.println(almanac.table(line.split(" ")[0]).replace(file).rows());
         }
     }
 }

@@ -1,38 +1,48 @@
 #!/usr/bin/env python3
-"""Times a new table from each kind of file by each way of sending it, until it is acknowledged, on a small cluster of its own.
+"""Times a new table from each kind of file by each way of sending it, until it is acknowledged, on a cluster of its own.
 
-usage: ways.py CHECKOUT FOLDER ROWS...   The files are made in FOLDER unless they are there, with pigz, zstd and pyarrow.
-It reads KINDS, WAYS, RUNS and PORT from the environment. A cell is the median's seconds, and the CPU seconds of the builder and of the sender.
+usage: ways.py CHECKOUT FOLDER GB STYLE.KIND[:WAY,...]...   such as digits.csv.gz:curl,cli or events.parquet
+The files hold about GB of text. They are made in FOLDER unless they are there, with pigz, zstd and duckdb.
+It reads RUNS, COPIES and PORT from the environment. A line has the median's seconds, the CPU seconds of the sender, the builder, the store
+and the copies, and the builder's busiest kinds of thread. The cluster first loads a tenth of a GB of digits.
 """
-import glob, json, os, resource, shutil, subprocess, sys, tempfile, time
+import collections, glob, json, os, re, resource, shutil, subprocess, sys, tempfile, time
 
-checkout, folder, sizes = os.path.abspath(sys.argv[1]), sys.argv[2], [int(rows) for rows in sys.argv[3:]]
-KINDS = os.environ.get("KINDS", "csv csv.gz csv.zst parquet jsonl").split()
-WAYS = os.environ.get("WAYS", "curl cli client").split()
-LABELS = {"csv": ["Content-Type: text/csv"], "gz": ["Content-Type: text/csv", "Content-Encoding: gzip"],
-          "zst": ["Content-Type: text/csv", "Content-Encoding: zstd"], "jsonl": ["Content-Type: application/x-ndjson"],
-          "parquet": ["Content-Type: application/vnd.apache.parquet"]}
+HERE = os.path.dirname(os.path.abspath(__file__))
+checkout, folder, gigabytes, cases = os.path.abspath(sys.argv[1]), sys.argv[2], float(sys.argv[3]), sys.argv[4:]
+ROW_BYTES = {"digits": 27, "uuids": 51, "hosts": 70, "text": 167, "wide": 275, "events": 150, "people": 95}
+# Nothing was tuned on these.
+ASIDE = {
+    "events": """md5(i::text) id, timestamp '2026-03-01' + to_milliseconds(i * 7) seen, ['view', 'click', 'add_to_cart', 'buy'][1 + r % 4] kind,
+        '/shop/' || ['garden', 'toys', 'books/fiction'][1 + r % 3] || '/item-' || r % 90001 || '?ref=' || hex(r % 4093) path, r % 20000003 visitor,
+        (r % 100003 / 100)::decimal(9, 2) amount, 'Mozilla/5.0 (' || ['X11, Linux', 'iPhone', 'Windows NT 10.0'][1 + r // 5 % 3] || ')' agent""",
+    "people": """['ann', 'björn', 'chidi', 'dolores', 'eun-ji'][1 + r % 5] || '.' || i || '@' || ['mail.example', 'example.org'][1 + r % 2] email,
+        date '1950-01-01' + (r % 20011)::int born, '+44 7' || r % 999999937 phone, r % 7 = 0 subscribed, r % 1000003 / 7919 score,
+        case when r % 3 = 0 then r % 211 || ' High Street, Flat ' || r % 13 end street"""}
+LABELS = {"csv": "Content-Type: text/csv", "gz": "Content-Encoding: gzip", "zst": "Content-Encoding: zstd",
+          "jsonl": "Content-Type: application/x-ndjson", "parquet": "Content-Type: application/vnd.apache.parquet"}
+
+
+def run(*words):
+    return subprocess.check_output(words, text=True)
 
 
 def almanac(*words):
-    return subprocess.check_output([checkout + "/bin/almanac", *words], text=True)
+    return run(checkout + "/bin/almanac", *words)
 
 
-def made(rows, kind):
-    path = f"{folder}/{rows}.{kind}"
+def made(style, rows, kind):
+    path = f"{folder}/{style}-{rows}.{kind}"
     if os.path.exists(path):
         return path
-    if kind == "csv":
-        almanac("bench", "csv", "--rows", str(rows), "--seed", "1", path)
-    elif kind.startswith("csv"):
-        subprocess.run(["pigz" if kind == "csv.gz" else "zstdmt", "-kq", made(rows, "csv")], check=True)
-    elif kind == "parquet":
-        import pyarrow.csv, pyarrow.parquet
-        pyarrow.parquet.write_table(pyarrow.csv.read_csv(made(rows, "csv")), path)
+    if "." in kind:
+        run("pigz" if kind.endswith("gz") else "zstdmt", "-kq", made(style, rows, kind.split(".")[0]))
+    elif kind == "csv" and style not in ASIDE:
+        run(HERE + "/../../bin/almanac", "bench", "csv", "--rows", str(rows), "--row-style", style, "--seed", "1", path)
     else:
-        with open(made(rows, "csv")) as lines, open(path, "w") as out:
-            next(lines)
-            out.writelines('{"sku":"%s","price":%s,"team":"%s"}\n' % tuple(line[:-1].split(",")) for line in lines)
+        query = (f"select {ASIDE[style]} from (select i, (hash(i) >> 1)::bigint r from range({rows}) t(i))" if style in ASIDE
+                 else f"from '{made(style, rows, 'csv')}'")
+        run("duckdb", "-c", f"copy ({query}) to '{path}' (format {kind.replace('jsonl', 'json')})")
     return path
 
 
@@ -43,41 +53,59 @@ def send(way, table, path):
         return int(client.stdout.readline())
     if way == "cli":
         return json.loads(almanac("upload", "t/" + table, path, "-q", "--json", "--dir", cluster))["rows"]
-    headers = [f"Authorization: Bearer {token}", *LABELS[path.rsplit(".", 1)[1]]]
-    return json.loads(subprocess.check_output(
-        ["curl", "-sSf", "--noproxy", "*", "-XPOST", "-T", path, *["-H" + h for h in headers], f"{url}/v1/tenants/t/tables/{table}/replace"]))["rows"]
+    return json.loads(curl("POST", table + "/replace", "-T", path, *["-H" + LABELS[end] for end in os.path.basename(path).split(".")[1:]]))["rows"]
 
 
-def cpu(pid):
-    return sum(map(int, open(f"/proc/{pid}/stat").read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+def curl(method, path, *more):
+    return run("curl", "-sSf", "--noproxy", "*", "-X" + method, f"-HAuthorization: Bearer {token}", *more, f"{url}/v1/tenants/t/tables/{path}")
 
 
-def timed(way, rows, kind):
+def cpu(*stats):
+    """Seconds by name, without its number."""
+    seconds = collections.Counter()
+    for stat in stats:
+        try:
+            name, fields = open(stat).read().split("(", 1)[1].rsplit(")", 1)
+            seconds[re.sub(r"[-# \d]+$", "", name)] += sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+        except OSError:
+            pass  # The thread has ended.
+    return seconds
+
+
+def timed(way, rows, path):
     def clocks():
-        return time.time(), cpu(builder), cpu(client.pid) + sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        sender, *nodes = [cpu(*[f"/proc/{pid}/stat" for pid in pids]).total() for pids in [[client.pid], *roles]]
+        return [time.time(), sender + sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]), *nodes, cpu(*glob.glob(f"/proc/{roles[0][0]}/task/*/stat"))]
 
-    table, path = f"n{time.time_ns()}", made(rows, kind)
-    before = clocks()
+    table, before = f"n{time.time_ns()}", clocks()
     assert send(way, table, path) == rows
-    used = tuple(end - start for start, end in zip(before, clocks()))
-    subprocess.check_output(["curl", "-sSf", "--noproxy", "*", "-XDELETE", f"-HAuthorization: Bearer {token}", f"{url}/v1/tenants/t/tables/{table}"])
+    used = [end - start for start, end in zip(before, clocks())]
+    curl("DELETE", table)
     return used
 
 
+files = []
+for case in cases:
+    name, _, ways = case.partition(":")
+    style, kind = name.split(".", 1)
+    rows = int(gigabytes * 1e9 / ROW_BYTES[style] / (1.8 if "jsonl" in kind else 1))
+    files += [(name, way, rows, made(style, rows, kind)) for way in (ways or "curl,cli,client").split(",")]
 cluster = tempfile.mkdtemp(dir=folder)
 try:
-    almanac("up", "--dir", cluster, "--port", os.environ.get("PORT", "3400"), *[f"--{role}=1" for role in ("builders", "committers", "serving", "stores")])
+    almanac("up", "--dir", cluster, "--port", os.environ.get("PORT", "3400"), "--serving", os.environ.get("COPIES", "3"),
+            *[f"--{role}=1" for role in ("builders", "committers", "stores")])
     almanac("tenant", "create", "t", "--dir", cluster)
     token = open(cluster + "/admin.token").read().strip()
     url = next(node for node in json.load(open(cluster + "/cluster.json"))["nodes"] if "build" in node["roles"])["url"]
-    builder = int(subprocess.check_output(["pgrep", "-f", f"NodeMain {cluster}/cluster.json build"]))
+    roles = [run("pgrep", "-f", f"NodeMain {cluster}/cluster.json {role}").split() for role in ("build", "store", "serv")]
     jars = max(glob.glob(checkout + "/.build/*/"), key=os.path.getmtime) + "*"
     with subprocess.Popen([os.environ["JAVA_HOME"] + "/bin/java", "-Xmx1g", "--enable-native-access=ALL-UNNAMED", "-cp", jars,
-                           os.path.dirname(__file__) + "/Send.java", url, token], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
-        for rows in sizes:
-            for kind in KINDS:
-                runs = [sorted(timed(way, rows, kind) for _ in range(int(os.environ.get("RUNS", 3)))) for way in WAYS]
-                print(rows, kind, *[way + " %.2f (%.1f, %.1f)" % some[len(some) // 2] for way, some in zip(WAYS, runs)], sep=" | ", flush=True)
+                           HERE + "/Send.java", url, token], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+        timed("client", 4_000_000, made("digits", 4_000_000, "csv"))
+        for name, way, rows, path in files:
+            runs = sorted(timed(way, rows, path) for _ in range(int(os.environ.get("RUNS", 1))))
+            *seconds, threads = runs[len(runs) // 2]
+            print(name, way, "%.2f | %.1f %.1f %.1f %.1f |" % tuple(seconds), *["%s %.1f" % each for each in threads.most_common(3)], flush=True)
 finally:
     almanac("down", "--dir", cluster)
     shutil.rmtree(cluster)
