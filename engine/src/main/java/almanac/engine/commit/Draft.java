@@ -137,7 +137,7 @@ final class Draft implements AutoCloseable {
 
     /** The same, for those that the caller has found. */
     void know(Map<Key, Value> outcomes) {
-        outcomes.forEach((key, value) -> known.put(key, Remembered.decode(value)));
+        outcomes.forEach((key, value) -> known.putIfAbsent(key, Remembered.decode(value)));
     }
 
     @Nullable

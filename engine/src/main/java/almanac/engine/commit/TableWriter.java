@@ -102,7 +102,7 @@ final class TableWriter {
     private record Flight(
             Committed next,
             CompletableFuture<Boolean> left,
-            CompletableFuture<SwapResult> result,
+            PackedSwap swap,
             CompletableFuture<Long> generation) {}
 
     TableWriter(
@@ -222,14 +222,14 @@ final class TableWriter {
                     CompletableFuture.completedFuture(state.pointer().generation()));
             node.scheduler().sleep(20);
         }
-        return takeNext();
+        return taken(Waiting.takeBatch(queue, BATCH_BYTES));
     }
 
-    private List<Waiting> takeNext() {
-        if (isEditNext()) {
+    private List<Waiting> taken(List<Waiting> batch) {
+        if (batch.getLast().isEdit()) {
             busyUntilMillis = node.nowMillis() + BUSY_MILLIS;
         }
-        return Waiting.takeBatch(queue, BATCH_BYTES);
+        return batch;
     }
 
     private boolean areMergesBehind() {
@@ -337,7 +337,7 @@ final class TableWriter {
         if (failures != failuresBefore || !mayNextFollow()) {
             return;
         }
-        List<Waiting> open = takeNext();
+        List<Waiting> open = taken(Waiting.takeFollowers(queue, BATCH_BYTES));
         try (Charge charge = chargeFor(open)) {
             if (dropOverdue(open)) {
                 Draft draft = draftOn(ahead.next());
@@ -346,6 +346,7 @@ final class TableWriter {
                 if (draft.hasChanges()) {
                     flight = launch(
                             merged(draft, open.getFirst()),
+                            ahead.swap(),
                             failures == failuresBefore && outcomes.size() == open.size());
                     land(flight);
                 }
@@ -378,10 +379,15 @@ final class TableWriter {
     /** The outcomes of the first writes, and usually of all. */
     private List<Outcome> prepare(Draft draft, List<Waiting> batch, Charge charge) {
         if (batch.getFirst().isSettlement()) {
-            return new Settlements(node, draft)
-                    .apply(batch.stream()
-                            .map(waiting -> (Operation.Settle) waiting.write().operation())
-                            .toList());
+            List<Operation.Settle> settlements = batch.stream()
+                    .takeWhile(Waiting::isSettlement)
+                    .map(waiting -> (Operation.Settle) waiting.write().operation())
+                    .toList();
+            List<Outcome> outcomes = new ArrayList<>(new Settlements(node, draft).apply(settlements));
+            if (outcomes.size() == settlements.size() && outcomes.size() < batch.size()) {
+                outcomes.addAll(prepare(draft, batch.subList(outcomes.size(), batch.size()), charge));
+            }
+            return outcomes;
         }
         long paidBytes = 0;
         List<Operation.EditRows> edits = new ArrayList<>(batch.size());
@@ -421,7 +427,7 @@ final class TableWriter {
 
     /** Returns whether the draft is known to be committed. */
     private boolean swap(Draft draft, boolean mayBeFollowed) {
-        switch (land(launch(draft, mayBeFollowed))) {
+        switch (land(launch(draft, null, mayBeFollowed))) {
             case SwapResult.Applied(long revision) -> {
                 settingsRevision = draft.transaction().changes(Placement.FAMILY) ? revision : settingsRevision;
                 return true;
@@ -432,14 +438,15 @@ final class TableWriter {
         return false;
     }
 
-    private Flight launch(Draft draft, boolean mayBeFollowed) {
+    private Flight launch(Draft draft, @Nullable PackedSwap ahead, boolean mayBeFollowed) {
         Packs.Pack pack = relief == null ? packs.open() : packs.openAlone(relief);
         Draft.Placed placed = draft.placeIn(pack);
         Flight flight = new Flight(
                 new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),
                 pack.left(),
-                pack.swapWhenSaved(placed.swap(), /* isOfEdits= */ mayBeFollowed),
+                new PackedSwap(placed.swap(), ahead),
                 new CompletableFuture<>());
+        pack.swapWhenSaved(flight.swap(), /* isOfEdits= */ mayBeFollowed);
         merges.startDue(placed.table(), flight.generation());
         newest = flight;
         last = mayBeFollowed && !merges.areBehind(placed.table().snapshot()) ? flight : null;
@@ -450,7 +457,7 @@ final class TableWriter {
     private SwapResult land(Flight flight) {
         long generation = 0;
         try {
-            SwapResult result = node.await(flight.result());
+            SwapResult result = node.await(flight.swap().result);
             if (result instanceof SwapResult.Applied(long revision)) {
                 generation = revision;
                 if (state == null || state.pointer().generation() < revision) {

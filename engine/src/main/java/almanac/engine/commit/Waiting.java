@@ -41,6 +41,24 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         return batch;
     }
 
+    /**
+     * The same for a batch that follows one in flight. Saved parts ride with the edits, and come first, so they cost them no commit.
+     * If either kind fails such a batch, each is tried again without the other.
+     */
+    static List<Waiting> takeFollowers(Deque<Waiting> queue, long mostBytes) {
+        if (!queue.element().goesInBatches()) {
+            return takeBatch(queue, mostBytes);
+        }
+        List<Waiting> batch = new ArrayList<>();
+        int parts = 0;
+        for (long bytes = 0; bytes < mostBytes && !queue.isEmpty() && queue.element().isEditOrPart(); ) {
+            Waiting next = queue.remove();
+            batch.add(next.isEdit() ? batch.size() : parts++, next);
+            bytes += next.bytes;
+        }
+        return batch;
+    }
+
     /** Upkeep, drops, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {
@@ -82,7 +100,14 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
 
     /** Whether it may follow a commit in flight, and be followed. A table at its peak has a dozen merges a second. */
     boolean mayFollow() {
-        return isEdit() || write.operation() instanceof Operation.Compact;
+        return isEditOrPart() || write.operation() instanceof Operation.Compact;
+    }
+
+    /** The saving of a part, like the freezing of all, changes no record that an edit reads. */
+    private boolean isEditOrPart() {
+        return isEdit()
+                || (write.operation() instanceof Operation.Settle settle
+                        && (settle.outcome() instanceof Outcome.PartSaved || settle.outcome() instanceof Outcome.Opened));
     }
 
     boolean isSettlement() {

@@ -120,6 +120,29 @@ class CommitsTest {
     }
 
     @Test
+    void followerWhosePackIsSavedFirstIsNotDraftedAgain() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Network.Hold late = scene.network.holdReplies(starting("put pack"));
+            CompletableFuture<Long> first = scene.start(scene.edit(TABLE, Edit.Op.PUT, "new", "a=first"));
+            scene.cluster.within(500, "the pack is sent", () -> late.count() == 1);
+            late.stop();
+            CompletableFuture<Long> second = scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=second"));
+            scene.outside.sleep(200);
+            List<Network.Message> sent = new ArrayList<>();
+            scene.network.watch(sent::add);
+
+            late.release();
+
+            assertThat(List.of(scene.outside.await(first), scene.outside.await(second)))
+                    .containsExactly(2L, 3L);
+            assertThat(sent).filteredOn(starting("put pack")).isEmpty();
+            assertThat(scene.put("k0", "a=third")).isEqualTo(4);
+            assertThat(scene.rows()).containsExactly("k0,third", "new,first");
+        });
+    }
+
+    @Test
     void writeWhoseSwapsGetNoAnswerIsLeftOpenAndNotRefused() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));

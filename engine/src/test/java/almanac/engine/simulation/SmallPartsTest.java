@@ -141,6 +141,31 @@ class SmallPartsTest {
         });
     }
 
+    @Test
+    void editDoesNotWaitForTheCommitOfAPart() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,1");
+            List<Csv> parts = List.of(part(0, 3));
+            long id = open(scene, parts);
+            Network.Hold slow = scene.network.holdReplies(message -> message.what().matches("swap .*table/.*"));
+            CompletableFuture<Long> first = scene.start(scene.edit(TABLE, Edit.Op.PUT, "before", "a=put"));
+            scene.outside.sleep(100);
+            CompletableFuture<Long> saved = put(scene, "part", id, 1, parts.getFirst());
+            scene.outside.sleep(100);
+            CompletableFuture<Long> second = scene.start(scene.edit(TABLE, Edit.Op.PUT, "after", "a=put"));
+            scene.outside.sleep(100);
+
+            assertThat(first).isNotDone();
+            assertThat(scene.rows()).containsExactly("after,put", "before,put", "k,1");
+
+            slow.release();
+            assertThat(scene.outside.await(saved)).isEqualTo(3);
+            assertThat(scene.outside.await(second)).isEqualTo(scene.outside.await(first) + 1);
+            commit(scene, id, 1);
+            assertThat(scene.rows()).hasSize(5);
+        });
+    }
+
     static long open(Scene scene, List<Csv> parts) {
         Ask ask = scene.auditor.ask(
                 scene.ledger, new Intent.Replace(scene.upload(TABLE, "", "id,a").options(), "id", parts));
