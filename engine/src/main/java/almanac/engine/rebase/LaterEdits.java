@@ -140,7 +140,8 @@ final class LaterEdits {
                     .filter(key -> !held.containsKey(key) || held.get(key).holdsNothing())
                     .collect(Collectors.toSet());
         } catch (AlmanacException e) {
-            throw explained(e);
+            // The builder would have said so, had the base expired a moment sooner.
+            throw e.code() == ErrorCode.VERSION_EXPIRED ? e : explained(e);
         }
     }
 
