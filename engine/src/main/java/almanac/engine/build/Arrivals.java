@@ -28,6 +28,7 @@ public final class Arrivals implements AutoCloseable {
     private @Nullable HeldDifference held;
     private long bytes;
     private long textBytes;
+    private long rows;
     private long lookedMillis = Long.MIN_VALUE / 2;
     private @Nullable Schema packedSchema;
     private SoftReference<@Nullable Packing> packing = new SoftReference<>(null);
@@ -75,10 +76,16 @@ public final class Arrivals implements AutoCloseable {
         return textBytes;
     }
 
+    /** About how many the saved parts have. */
+    public long rows() {
+        return rows;
+    }
+
     public void note(int number, Part part) {
         bytes = bytesBeside(number) + part.recordBytes();
         if (bytesByPart.put(number, part.recordBytes()) == null && part.parsed() != null) {
             textBytes += part.parsed().received().totals().bytes();
+            rows += part.parsed().received().rows();
         }
     }
 

@@ -105,6 +105,9 @@ public final class FileBuilder {
     /** The file of a row set that some node has indexed. The row that a repeated key gets lies on top, and hides all. */
     public FileLayer indexed(RowSet set, boolean endsWithLineBreak, ObjectWriter objects) {
         FileRows.Source source = new FileRows.Source(table, seed, FileLayer.of(set));
+        if (!node.fileRows().repeatsKeys(source)) {
+            return new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
+        }
         int bits = DuplicateList.sliceBits(set);
         int runBits =
                 Math.min(bits, Slice.bitsToSplit(set.recordBytes(), node.sizes().runFileBytes()));
@@ -117,9 +120,6 @@ public final class FileBuilder {
                 // A shard's first answer may wait for its whole index, so that wait takes no room.
                 listed.addAll(node.fileRows()
                         .duplicates(source, runPartition.split(bits).getFirst().index()));
-                if (listed.size() == 1 << bits && listed.stream().allMatch(records -> records.length == 0)) {
-                    return new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
-                }
             }
             node.workspace().run(table.tenant(), 2 * (set.recordBytes() >> runBits), () -> {
                 for (Slice partition : runPartition.split(bits)) {

@@ -100,10 +100,7 @@ final class TableWriter {
 
     /** A placed draft. {@code generation} is its swap's revision, or 0 if that isn't known to have applied. */
     private record Flight(
-            Committed next,
-            CompletableFuture<Boolean> left,
-            PackedSwap swap,
-            CompletableFuture<Long> generation) {}
+            Committed next, CompletableFuture<Boolean> left, PackedSwap swap, CompletableFuture<Long> generation) {}
 
     TableWriter(
             Node node,

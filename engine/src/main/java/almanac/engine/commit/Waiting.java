@@ -51,7 +51,8 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         }
         List<Waiting> batch = new ArrayList<>();
         int parts = 0;
-        for (long bytes = 0; bytes < mostBytes && !queue.isEmpty() && queue.element().isEditOrPart(); ) {
+        for (long bytes = 0;
+                bytes < mostBytes && !queue.isEmpty() && queue.element().isEditOrPart(); ) {
             Waiting next = queue.remove();
             batch.add(next.isEdit() ? batch.size() : parts++, next);
             bytes += next.bytes;
@@ -107,7 +108,8 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
     private boolean isEditOrPart() {
         return isEdit()
                 || (write.operation() instanceof Operation.Settle settle
-                        && (settle.outcome() instanceof Outcome.PartSaved || settle.outcome() instanceof Outcome.Opened));
+                        && (settle.outcome() instanceof Outcome.PartSaved
+                                || settle.outcome() instanceof Outcome.Opened));
     }
 
     boolean isSettlement() {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -245,6 +246,20 @@ public final class FileRows {
                 touch(source, shard, Lane.BULK);
             }
         }
+    }
+
+    /** Whether the row files have any key twice. */
+    public boolean repeatsKeys(Source source) {
+        List<Sharding.Team> teams = hosts.teamsOf(source);
+        AtomicBoolean repeats = new AtomicBoolean();
+        Tasks.forEach(scheduler, teams.size(), HOSTS_AT_ONCE, team -> {
+            List<Integer> shards = teams.get(team).shards();
+            StripeSet stripes = StripeSet.ofShards(shards, source.file().shards());
+            if (hosts.ask(source, shards.getFirst(), stripes, RowSetHost.SeekDuplicates::new, Lane.BULK)) {
+                repeats.set(true);
+            }
+        });
+        return repeats.get();
     }
 
     /** See {@link RowSetHost.ListDuplicates}. */

@@ -84,6 +84,15 @@ public final class RowSetHost {
 
     public record Named(long[] numbers, List<byte[]> keys) {}
 
+    /** The reply says whether the rows that the node has of the set repeat any key. */
+    @JsonTypeName("seek-duplicates")
+    public record SeekDuplicates(Subject subject) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
     /** The reply is the records of the {@link Duplicate}s of some partitions from one on: as many as fit and the node has, in key order. */
     @JsonTypeName("list-duplicates")
     public record ListDuplicates(Subject subject, int firstPartition) implements Call<Duplicates> {
@@ -131,6 +140,7 @@ public final class RowSetHost {
                                     name.file(), name.numbers(), name.subject().needed());
                     return new Named(numbers, rows.all().keysOf(numbers));
                 }));
+        calls.answer(SeekDuplicates.class, seek -> read(seek.subject(), true, IndexedRows::repeatsKeys));
         calls.answer(
                 ListDuplicates.class,
                 list -> read(list.subject(), false, rows -> duplicates(rows, list.firstPartition())));

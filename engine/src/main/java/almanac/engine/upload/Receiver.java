@@ -117,7 +117,7 @@ final class Receiver {
                 compared.add(
                         likeness.consider(chunk.value(), schema, packing),
                         chunk.value().packedBytes());
-                headStart.carryOn(likeness.isComparing(), rows);
+                headStart.carryOn(likeness.isComparing(), arrivals.rows() + rows);
             }
             compared.finish();
             repeats.finish(node.scheduler());

@@ -147,7 +147,8 @@ class SmallPartsTest {
             scene.replace("", "id,a", "k,1");
             List<Csv> parts = List.of(part(0, 3));
             long id = open(scene, parts);
-            Network.Hold slow = scene.network.holdReplies(message -> message.what().matches("swap .*table/.*"));
+            Network.Hold slow =
+                    scene.network.holdReplies(message -> message.what().matches("swap .*table/.*"));
             CompletableFuture<Long> first = scene.start(scene.edit(TABLE, Edit.Op.PUT, "before", "a=put"));
             scene.outside.sleep(100);
             CompletableFuture<Long> saved = put(scene, "part", id, 1, parts.getFirst());
