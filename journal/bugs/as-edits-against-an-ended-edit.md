@@ -17,12 +17,12 @@ The file got 409 though no edit was held. In try28-1 a restore or an overwriting
 
 ## Fix
 
-An edit that has ended counts only while its cell still has its value, so how it ended doesn't matter. A key that had no edit at the base, and whose later edits were cleared, counts as never edited.
+An edit that has ended counts only while its cell still has its value, so how it ended doesn't matter. A put that has ended keeps its row from being removed only while the row has all its values. A key that had no edit at the base, and whose later edits were cleared, counts as never edited.
 
 ## Cost
 
-A read of the base's edits for such keys. A put or a deletion that an upload overwrote still conflicts with a file that reverses it, if the row is still there, or still gone.
+A read of the base's edits for such keys. An edit that an overwriting file agreed with counts as one that settled, so it still conflicts with a file that reverses it.
 
 ## Test
 
-`HandEditsTest.editThatItsSecondUploadOverwroteIsNoConflict` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared`.
+`HandEditsTest.editThatItsSecondUploadOverwroteIsNoConflict`, `putAndDeletionThatAnUploadOverwroteAreNoConflict` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared`.

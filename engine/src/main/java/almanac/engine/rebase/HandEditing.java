@@ -194,11 +194,14 @@ public final class HandEditing {
         long version = table.version() + 1;
         Row file = Row.decode(stored, columns.size());
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
-        edited.add(entry, cell -> cell, version);
         Row row = entry.over(file);
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
+        if (now != null && after == null) {
+            edited.forgetOverwrittenPut(now);
+        }
+        edited.add(entry, cell -> cell, version);
         // A replace may or may not keep the entry of a cleared key, so that must not count afterwards.
         boolean isForgettable = !entry.holdsAnything()
                 && entry.version() < table.lineage().tenure().version();

@@ -51,6 +51,14 @@ final class LaterEdits {
                     && (given == null || present == null || present.equals(new String(given, UTF_8)));
         }
 
+        /** A put whose values an upload has replaced no longer speaks for the row. Call this before adding what is still held. */
+        void forgetOverwrittenPut(List<String> row) {
+            if (has(Entry.Presence.PRESENT) && !cells.keySet().stream().allMatch(cell -> has(cell, row.get(cell)))) {
+                presences.clear();
+                cells.clear();
+            }
+        }
+
         /**
          * Takes the key's entries oldest first. A put, deletion or clear ends the edits before it.
          *

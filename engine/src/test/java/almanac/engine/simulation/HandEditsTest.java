@@ -233,6 +233,21 @@ class HandEditsTest {
     }
 
     @Test
+    void putAndDeletionThatAnUploadOverwroteAreNoConflict() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.put("k2", "a=theirs", "b=2");
+            scene.delete("k1");
+            scene.replace("", FILE);
+            scene.replace("overwrite_edits=true", FILE);
+
+            scene.replace(asEdits, "id,a,b", "k1,mine,1", "k3,3,3");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,1", "k3,3,3");
+        });
+    }
+
+    @Test
     void rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared() {
         assertIsSavedAfter(scene -> {
             scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");
