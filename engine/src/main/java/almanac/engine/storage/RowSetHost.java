@@ -13,12 +13,10 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
-import almanac.format.codec.Stripes;
 import almanac.format.keyed.Slice;
 import almanac.format.rows.DuplicateList;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.NumberedRows;
-import almanac.format.rows.RowFile;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import almanac.format.view.TableView;
@@ -40,15 +38,6 @@ public final class RowSetHost {
 
     /** Up to here the lookup costs less than handing it to another thread. */
     static final int FEW_KEYS = 64;
-
-    /** A few keys are answered from their own stripes alone, if the rest is at least so many times as much. */
-    private static final int GLIMPSE_GAIN = 4;
-
-    /** Each takes a mapping for every file of its set. */
-    private static final int MOST_GLIMPSES = 8;
-
-    /** The edit that has waited for a glimpse reads its rows again within this time. */
-    private static final long GLIMPSE_MILLIS = 3000;
 
     /** {@code opening} is null if the node should answer only from what it has open. */
     public record Subject(
@@ -110,7 +99,7 @@ public final class RowSetHost {
     private final Budget budget;
     private final long keptMillis;
     private final Consumer<TableName> onDamage;
-    private int glimpses;
+    private final Glimpses glimpses;
 
     /** A set that was opened only to answer is kept for {@code keptMillis}. */
     public RowSetHost(
@@ -120,18 +109,11 @@ public final class RowSetHost {
         this.sets = sets;
         this.keptMillis = keptMillis;
         this.onDamage = onDamage;
+        this.glimpses = new Glimpses(scheduler, sets, find -> find(find, /* isKept= */ false));
     }
 
     public void start(Calls calls) {
-        calls.answer(
-                Find.class,
-                find -> read(
-                        find.subject(),
-                        find.keys().count() <= FEW_KEYS,
-                        rows -> find.isNumbered()
-                                ? NumberedRows.find(rows, find.keys(), find.replyBytes())
-                                        .rows()
-                                : find(rows, find.subject().seed(), find.keys(), find.replyBytes())));
+        calls.answer(Find.class, this::find);
         calls.answer(
                 Name.class,
                 name -> read(name.subject(), false, rows -> {
@@ -146,8 +128,47 @@ public final class RowSetHost {
                 list -> read(list.subject(), false, rows -> duplicates(rows, list.firstPartition())));
     }
 
+    /** The rest is opened only after a first glimpse, which it would hold up. */
+    private Rows find(Find find) {
+        Subject subject = find.subject();
+        Opening opening = subject.opening();
+        Rows glimpsed = opening != null && opening.isPrompt() && !find.isNumbered() && !isAtHand(subject)
+                ? glimpses.find(find, opening)
+                : null;
+        if (glimpsed == null) {
+            return find(find, /* isKept= */ true);
+        }
+        scheduler.start(
+                "open rows",
+                () -> Tasks.attempt("open rows", () -> sets.release(acquire(subject, /* isKept= */ true))));
+        return glimpsed;
+    }
+
+    private boolean isAtHand(Subject subject) {
+        IndexedRows rows = sets.acquireIfOpen(subject.id(), subject.needed());
+        if (rows != null) {
+            sets.release(rows);
+        }
+        return rows != null;
+    }
+
+    private Rows find(Find find, boolean isKept) {
+        return read(
+                find.subject(),
+                acquire(find.subject(), isKept),
+                find.keys().count() <= FEW_KEYS,
+                rows -> find.isNumbered()
+                        ? NumberedRows.find(rows, find.keys(), find.replyBytes())
+                                .rows()
+                        : find(rows, find.subject().seed(), find.keys(), find.replyBytes()));
+    }
+
     private <T> T read(Subject subject, boolean isQuick, Function<IndexedRows, T> reading) {
-        IndexedRows rows = acquire(subject);
+        return read(subject, acquire(subject, /* isKept= */ true), isQuick, reading);
+    }
+
+    /** It releases the rows. */
+    private <T> T read(Subject subject, IndexedRows rows, boolean isQuick, Function<IndexedRows, T> reading) {
         // From here on, the transport charges a reply by its size until it has left.
         try (Charge charge = budget.open(Budget.NODES)) {
             charge.awaitInTurn(Math.min(REPLY_BYTES, budget.bytes() / 8));
@@ -164,11 +185,10 @@ public final class RowSetHost {
         }
     }
 
-    private IndexedRows acquire(Subject subject) {
+    private IndexedRows acquire(Subject subject, boolean isKept) {
         Opening opening = subject.opening();
-        KeyHash hash = new KeyHash(subject.seed());
         if (opening != null && (!opening.isPrompt() || sets.isOpen(opening.files(), opening.stripes()))) {
-            return open(opening.files(), opening.stripes(), hash, keptMillis);
+            return open(opening, subject.seed(), isKept);
         }
         IndexedRows rows = sets.acquireIfOpen(subject.id(), subject.needed());
         if (rows != null) {
@@ -177,45 +197,18 @@ public final class RowSetHost {
         if (opening == null) {
             throw ErrorCode.UNAVAILABLE.because("No copy of " + subject.table() + " has those rows now. Try again.");
         }
-        // With a shard for each stripe, each has its own partition of the index.
-        RowSet finest = opening.files().inShards(Stripes.COUNT);
-        StripeSet few = subject.needed();
-        rows = sets.acquireIfOpen(finest.id(), few);
-        if (rows != null) {
-            return rows;
-        }
-        boolean gains = glimpses < MOST_GLIMPSES
-                && GLIMPSE_GAIN * few.count() <= opening.stripes().count()
-                && opening.files().files().stream().noneMatch(RowFile::needsUpgrade);
-        return gains ? glimpse(opening, finest, few, hash) : open(opening.files(), opening.stripes(), hash, keptMillis);
+        return open(opening, subject.seed(), isKept);
     }
 
-    /** Opens just what some keys need, and only then the rest, which would hold that up. */
-    private IndexedRows glimpse(Opening opening, RowSet finest, StripeSet few, KeyHash hash) {
-        glimpses++;
+    private IndexedRows open(Opening opening, long seed, boolean isKept) {
         try {
-            IndexedRows rows = open(finest, few, hash, GLIMPSE_MILLIS);
-            scheduler.start(
-                    "open rows",
-                    () -> Tasks.attempt(
-                            "open rows",
-                            () -> sets.release(open(opening.files(), opening.stripes(), hash, keptMillis))));
-            return rows;
-        } finally {
-            scheduler.start("end a glimpse", () -> {
-                scheduler.sleep(GLIMPSE_MILLIS);
-                glimpses--;
-            });
-        }
-    }
-
-    private IndexedRows open(RowSet set, StripeSet stripes, KeyHash hash, long millis) {
-        try {
-            IndexedRows rows = scheduler.await(sets.acquire(set, stripes, hash));
-            sets.keep(rows, millis);
+            IndexedRows rows = scheduler.await(sets.acquire(opening.files(), opening.stripes(), new KeyHash(seed)));
+            if (isKept) {
+                sets.keep(rows, keptMillis);
+            }
             return rows;
         } catch (RuntimeException e) {
-            sets.release(set, stripes);
+            sets.release(opening.files(), opening.stripes());
             throw e;
         }
     }

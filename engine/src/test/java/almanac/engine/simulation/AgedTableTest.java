@@ -376,6 +376,37 @@ class AgedTableTest {
         });
     }
 
+    @Test
+    void holdersReadAheadThoughNoPartIsLarge() {
+        Scene.aged(scene -> {
+            new Aged(scene, 1).putHalf();
+            List<Csv> parts = IntStream.range(0, ROWS / 20)
+                    .mapToObj(part -> new Csv(
+                            List.of("id", "a", "b"),
+                            IntStream.range(20 * part, 20 * part + 20)
+                                    .mapToObj(row -> Map.of("id", "k" + row, "a", "new", "b", PADDING))
+                                    .toList(),
+                            false))
+                    .toList();
+            long id = SmallPartsTest.open(scene, parts);
+            List<Network.Message> seen = new ArrayList<>();
+            scene.network.watch(seen::add);
+
+            for (int part = 1; part <= parts.size(); part++) {
+                scene.outside.await(
+                        SmallPartsTest.put(scene, new Caller("", "part" + part), id, part, parts.get(part - 1)));
+            }
+            scene.outside.sleep(500);
+
+            assertThat(seen).anyMatch(Scene.starting("Read"));
+            assertThat(scene.call(engine -> engine.builder()
+                                    .parts()
+                                    .commitAndWait(TABLE, new Caller("", "commit"), id, parts.size()))
+                            .rows())
+                    .isEqualTo(ROWS);
+        });
+    }
+
     private static long rows(List<Run> runs) {
         return runs.stream().mapToLong(run -> run.inserts().rows()).sum();
     }

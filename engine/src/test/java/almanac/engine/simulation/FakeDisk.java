@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
+import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Shelf;
@@ -15,6 +16,7 @@ import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.rows.RowFile;
+import almanac.format.snapshot.Kept;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A node's local files, as one process sees them. The map of files outlasts the process. */
@@ -40,6 +43,9 @@ final class FakeDisk implements MappedFiles {
     final FakeMemory memory;
     Consumer<String> onLoad = _ -> {};
     long capacityBytes = Integer.MAX_VALUE;
+
+    /** Which files are never finished. */
+    Predicate<String> isStuck = _ -> false;
 
     /** Whether each read of a mapped file takes a millisecond more, and whether that is the disk's doing. */
     boolean slow;
@@ -131,7 +137,7 @@ final class FakeDisk implements MappedFiles {
     @Override
     public CompletableFuture<MemorySegment> makeWith(
             List<String> partners, String name, long expectedBytes, Consumer<Output> content) {
-        return make(name, expectedBytes, content);
+        return isStuck.test(name) ? new CompletableFuture<>() : make(name, expectedBytes, content);
     }
 
     @Override

@@ -7,11 +7,13 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Tables;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Preview;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,26 @@ class ShardedFileTest {
             assertThat(scene.rows()).filteredOn(row -> row.contains("last")).hasSize(100);
             assertThat(scene.front.files).isEmpty();
             scene.settle();
+        });
+    }
+
+    @Test
+    void withEveryHolderLostManyPatchesGoOnBeforeTheRestIsOpen() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 4, 3);
+            scene.replace("", file(1000, "first"));
+            scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+            scene.outside.sleep(3000);
+            String index = "index/" + Ids.text(fileOf(scene).rowSet().id());
+            scene.cluster.with(Role.BUILD).forEach(machine -> machine.disk.isStuck = name -> name.startsWith(index));
+
+            List<CompletableFuture<Long>> patches = IntStream.range(0, 40)
+                    .mapToObj(row -> scene.start(scene.edit(TABLE, Edit.Op.PATCH, "k" + row, "a=patched")))
+                    .toList();
+
+            assertThat(patches)
+                    .allSatisfy(patch -> assertThat(scene.outside.await(patch)).isPositive());
+            assertRefused(ErrorCode.ROW_NOT_FOUND, () -> scene.patch("absent", "a=patched"));
         });
     }
 
