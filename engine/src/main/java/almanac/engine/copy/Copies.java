@@ -220,7 +220,7 @@ public final class Copies {
         return copies.get(name);
     }
 
-    /** The version below which this node shouldn't answer, since it has given that one from another copy or a former one. */
+    /** The version below which this node shouldn't answer, since it may have given that one. */
     public long floor(TableName name) {
         return copies.floor(name);
     }

@@ -67,7 +67,7 @@ public final class Copy {
     /** The version of the base over which {@link #rowsAdded} was counted. */
     long countedBase;
 
-    /** The newest version that this node passed on from another copy while loading. Its own answers mustn't go below. */
+    /** The newest version that this node passed on from another copy, or had before it lost its view. Its own answers mustn't go below. */
     public volatile long relayedVersion;
 
     /** Voids its note in the {@link Standstills}. */
@@ -168,7 +168,16 @@ public final class Copy {
         standstill = voiding;
     }
 
+    /** The newest version that this node may have answered with. */
+    long floor() {
+        TableView shown = view;
+        return Math.max(relayedVersion, shown == null ? 0 : shown.version());
+    }
+
     private void become(CopyState next) {
+        if (!(next instanceof CopyState.Loaded)) {
+            relayedVersion = floor();
+        }
         setStandstill(null);
         state = next;
         view = next instanceof CopyState.Loaded loaded ? loaded.view() : null;

@@ -48,7 +48,7 @@ final class HeldCopies {
 
     long floor(TableName name) {
         Copy copy = copies.get(name);
-        return copy != null ? copy.relayedVersion : floors.getOrDefault(name, 0L);
+        return copy != null ? copy.floor() : floors.getOrDefault(name, 0L);
     }
 
     void noteAnswered(TableName name, long version) {

@@ -264,8 +264,6 @@ public final class Lookups {
             own.wake(lookup.table());
         }
         long floor = copies == null ? 0 : copies.floor(lookup.table());
-        TableView passedOver = ownFirst ? null : shardedViewOf(lookup.table());
-        floor = Math.max(floor, passedOver == null ? 0 : passedOver.version());
         if (floor <= lookup.minVersion()) {
             return fromAnyCopy(lookup, allowance, deadline, ownFirst);
         }

@@ -202,6 +202,34 @@ class CopiesTest {
         });
     }
 
+    @Test
+    void copyThatFindsItselfDamagedForwardsToNoOlderOne() {
+        Scene.large(scene -> {
+            Machine damaged = scene.cluster.machine("serve-1");
+            scene.replace("", file(40, "a value that fills the file"));
+            scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
+            scene.network.holdReplies(
+                    starting("feed").and(message -> message.from().matches("serve-[23]")));
+            scene.delete("k0");
+            scene.awaitCopy(damaged);
+            scene.network.holdRequests(starting("get")
+                    .or(starting("stream"))
+                    .and(message -> message.from().equals(damaged.id)));
+            for (int count = 0; count < 20; count++) {
+                damaged.disk.rotOne();
+            }
+            Keys all = Keys.of(IntStream.range(0, 40).mapToObj(row -> "k" + row).toList());
+            Lookups.Lookup any = new Lookups.Lookup(TABLE, all, 0, 2000);
+
+            // The first finds the damage, and the second finds no copy.
+            for (int count = 0; count < 2; count++) {
+                assertRefused(
+                        ErrorCode.UNAVAILABLE,
+                        () -> scene.outside.await(damaged.serve(engine -> Readers.lookUp(engine, any))));
+            }
+        });
+    }
+
     private static long versionFrom(Scene scene, Machine asked, long minVersion) {
         Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), minVersion, 2000);
         return scene.outside
