@@ -37,12 +37,11 @@ public final class Addresses {
         this.service = service;
     }
 
-    /** Java and gRPC each keep an answer for 30 s. It has an effect only before this process's first lookup. */
+    /** Java keeps an answer for 30 s. It has an effect only before this process's first lookup. */
     public static void shortenJavasCaches() {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.stale.ttl", "30");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.setProperty("networkaddress.cache.ttl", "0");
     }
 
     /** The host's last known address, or until there is one the host itself. */

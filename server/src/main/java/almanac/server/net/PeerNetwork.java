@@ -234,6 +234,10 @@ public final class PeerNetwork {
         return downloader.get(request, givesUpAfterMillis);
     }
 
+    public Sockets sockets() {
+        return new Sockets(addresses, tls);
+    }
+
     /** From now on, each request names the era of the cluster's history that this node is in, if it knows one. */
     public void speakFor(Supplier<@Nullable Long> eraId) {
         era = eraId;

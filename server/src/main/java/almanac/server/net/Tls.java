@@ -7,9 +7,11 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.ClientOptionsBase;
 import io.vertx.core.net.NetServerOptions;
@@ -24,6 +26,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Whom a process trusts, and a node's certificate and key. They are read once, so new files take a restart. */
@@ -31,6 +34,7 @@ final class Tls {
     private final @Nullable PemKeyCertOptions identity;
     private final Buffer authorities;
     private @Nullable SslContext calling;
+    private @Nullable SSLSocketFactory sockets;
 
     private Tls(ClusterConfig cluster, @Nullable PemKeyCertOptions identity) {
         this.identity = identity;
@@ -87,6 +91,19 @@ final class Tls {
         SslHandler caller = calling.newHandler(ByteBufAllocator.DEFAULT, host, port);
         caller.setHandshakeTimeoutMillis(0);
         return caller;
+    }
+
+    /** For blocking sockets, on either end. */
+    synchronized SSLSocketFactory sockets() throws SSLException {
+        if (sockets == null) {
+            PemKeyCertOptions own = requireNonNull(identity);
+            SslContext context = SslContextBuilder.forServer(stream(own.getCertValue()), stream(own.getKeyValue()))
+                    .trustManager(stream(authorities))
+                    .sslProvider(SslProvider.JDK)
+                    .build();
+            sockets = ((JdkSslContext) context).context().getSocketFactory();
+        }
+        return sockets;
     }
 
     private static void requirePlaintextAllowed(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {

@@ -195,13 +195,6 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
         return successor(wanted).filter(other -> !other.slow()).isPresent();
     }
 
-    List<String> runningUnready() {
-        return others.stream()
-                .filter(other -> other.runs(groupId()) && !other.ready())
-                .map(Report::id)
-                .toList();
-    }
-
     /** The listed members that didn't answer. */
     List<String> absent() {
         List<String> present = present().stream().map(Report::id).toList();

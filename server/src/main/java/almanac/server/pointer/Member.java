@@ -243,13 +243,12 @@ final class Member implements AutoCloseable {
             long pauseMillis;
             try {
 
-                Census previous = census;
                 census = poll();
                 RaftRun run = run();
                 if (run == null) {
                     recover();
                 } else {
-                    tend(run, previous);
+                    tend(run);
                 }
                 boolean steady = report().ready()
                         && census.self().voters().equals(census.self().listed())
@@ -466,7 +465,7 @@ final class Member implements AutoCloseable {
         return log;
     }
 
-    private void tend(RaftRun run, Census previous) throws IOException {
+    private void tend(RaftRun run) throws IOException {
         if (census.selfIsSpare()) {
             note("no longer a voter");
             stop();
@@ -505,15 +504,7 @@ final class Member implements AutoCloseable {
             }
             return;
         }
-        for (Report other : census.others()) {
-            if (other.phase() == Phase.RUNNING
-                    && previous.others().stream()
-                            .noneMatch(old -> old.phase() == Phase.RUNNING && old.ticket() == other.ticket())) {
-                run.reconnect(other.id());
-            }
-        }
         run.lengthenFirstElection();
-        run.watch().reconnectToSilent(census.runningUnready());
         run.watch().stepDownIfAVoterGetsNothing();
         checkCaughtUp(run);
         if (!run.wantedVoters().contains(node.id()) || (slow && census.hasPromptSuccessor(run.wantedVoters()))) {
@@ -581,7 +572,7 @@ final class Member implements AutoCloseable {
                 ? applied
                 : applied.at(entries.getLast().getTerm(), entries.getLast().getIndex());
         Pledge pledge = new Pledge(proofs, runNumber, term, logEnd, contacts.all());
-        RaftRun run = new RaftRun(cluster, node, folder, admission, term, pledge, onChange);
+        RaftRun run = new RaftRun(cluster, node, calls.sockets(), folder, admission, term, pledge, onChange);
         guard.follow(admission.image(), run.map());
         promises = null;
         progress.startOver();

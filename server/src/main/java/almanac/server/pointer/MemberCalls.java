@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
+import almanac.server.net.Sockets;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -51,6 +52,10 @@ final class MemberCalls implements AutoCloseable {
 
     Context context() {
         return context;
+    }
+
+    Sockets sockets() {
+        return network.sockets();
     }
 
     /** Fails on any status but 200, and when the member has been silent for the time given. */

@@ -19,15 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
 public final class PointerService implements Reconciler.Group, AutoCloseable {
     private static final String RATIS_LEVEL = "org.slf4j.simpleLogger.log.org.apache.ratis";
-    private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis");
 
     static {
         // Ratis logs each retry to an absent peer. The member's own log and status say what matters.
@@ -35,7 +32,6 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
         // These two report each call that arrives while Ratis is closing as an error.
         System.getProperties().putIfAbsent(RATIS_LEVEL + ".server.RaftServer$Division", "off");
         System.getProperties().putIfAbsent(RATIS_LEVEL + ".server.impl.SnapshotInstallationHandler", "off");
-        GRPC_LOG.setLevel(Level.SEVERE);
     }
 
     /** Decides on a cold start, as {@link Inquest#approve} does. */

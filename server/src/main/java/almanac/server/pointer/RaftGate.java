@@ -1,16 +1,15 @@
 package almanac.server.pointer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import almanac.engine.task.Tasks;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -24,23 +23,15 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Guards the Raft port. Ratis can't add a header to its calls, but each one carries the group's id, so that id is an
- * HMAC of the cluster's secret and serves as the token. Only votes, appends, snapshot notices and hand-overs get
- * through: Ratis's own refusals and its admin calls would give the id away.
+ * Guards the Raft port. Each of Ratis's calls carries the group's id, so that id is an HMAC of the cluster's secret, and serves
+ * as the token.
  *
  * <p>While the secret is rotated, members that started with different ones have different ids. The gate takes the id of any
  * accepted secret, and shows each side only its own.
  */
-final class RaftGate implements ServerInterceptor {
+final class RaftGate {
     private static final String HMAC = "HmacSHA256";
 
     private static final long REREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -76,45 +67,34 @@ final class RaftGate implements ServerInterceptor {
         return group;
     }
 
-    @Override
-    public <Q, A> ServerCall.Listener<Q> interceptCall(
-            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        AtomicReference<ByteString> callersToken = new AtomicReference<>(group.toByteString());
-        ServerCall<Q, A> answering = new SimpleForwardingServerCall<>(call) {
-            @Override
-            public void sendMessage(A reply) {
-                ByteString token = requireNonNull(callersToken.get());
-                super.sendMessage(token.equals(group.toByteString()) ? reply : withToken(reply, token));
+    /** Throws unless the token is that of a secret which is accepted now. */
+    void check(ByteString token) throws ProtocolException {
+        for (ByteString known : accepted()) {
+            if (MessageDigest.isEqual(known.toByteArray(), token.toByteArray())) {
+                return;
             }
-        };
-        return new SimpleForwardingServerCallListener<>(next.startCall(answering, headers)) {
-            private boolean refused;
-
-            @Override
-            public void onMessage(Q message) {
-                RaftRpcRequestProto request = requestIn(message);
-                if (!refused && !isFromMember(request)) {
-                    refused = true;
-                    call.close(Status.PERMISSION_DENIED, new Metadata());
-                }
-                if (!refused) {
-                    ByteString token = request.getRaftGroupId().getId();
-                    callersToken.set(token);
-                    super.onMessage(
-                            token.equals(group.toByteString()) ? message : withToken(message, group.toByteString()));
-                }
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!refused) {
-                    super.onHalfClose();
-                }
-            }
-        };
+        }
+        throw new ProtocolException("the caller is no member");
     }
 
-    private static RaftRpcRequestProto requestIn(Object message) {
+    /** Returns a member's request as Ratis is to see it, and throws for anything else. */
+    Message letIn(Message request) throws ProtocolException {
+        RaftRpcRequestProto header = requestIn(request);
+        ByteString token = header.getRaftGroupId().getId();
+        check(token);
+        // A member that took over another's address must not be counted twice.
+        if (!header.getReplyId().toStringUtf8().equals(self)) {
+            throw new ProtocolException("the call is for another member");
+        }
+        return token.equals(group.toByteString()) ? request : withToken(request, group.toByteString());
+    }
+
+    Message letOut(Message reply, Message request) {
+        ByteString token = requestIn(request).getRaftGroupId().getId();
+        return token.equals(group.toByteString()) ? reply : withToken(reply, token);
+    }
+
+    private static RaftRpcRequestProto requestIn(Message message) {
         return switch (message) {
             case AppendEntriesRequestProto append -> append.getServerRequest();
             case RequestVoteRequestProto vote -> vote.getServerRequest();
@@ -122,13 +102,6 @@ final class RaftGate implements ServerInterceptor {
             case StartLeaderElectionRequestProto handOver -> handOver.getServerRequest();
             default -> RaftRpcRequestProto.getDefaultInstance();
         };
-    }
-
-    private boolean isFromMember(RaftRpcRequestProto request) {
-        byte[] given = request.getRaftGroupId().getId().toByteArray();
-        // A member that took over another's address must not be counted twice.
-        return accepted().stream().anyMatch(token -> MessageDigest.isEqual(token.toByteArray(), given))
-                && request.getReplyId().toStringUtf8().equals(self);
     }
 
     private synchronized List<ByteString> accepted() {
@@ -146,17 +119,16 @@ final class RaftGate implements ServerInterceptor {
     }
 
     /** Every request and reply has the group's id in a header, which is one of its fields. */
-    @SuppressWarnings("unchecked")
-    private static <M> M withToken(M message, ByteString token) {
+    private static Message withToken(Message message, ByteString token) {
         RaftGroupIdProto id = RaftGroupIdProto.newBuilder().setId(token).build();
-        Message.Builder copy = ((Message) message).toBuilder();
-        ((Message) message).getAllFields().forEach((field, value) -> {
+        Message.Builder copy = message.toBuilder();
+        message.getAllFields().forEach((field, value) -> {
             if (value instanceof RaftRpcRequestProto request) {
                 copy.setField(field, request.toBuilder().setRaftGroupId(id).build());
             } else if (value instanceof RaftRpcReplyProto reply) {
                 copy.setField(field, reply.toBuilder().setRaftGroupId(id).build());
             }
         });
-        return (M) copy.build();
+        return copy.build();
     }
 }

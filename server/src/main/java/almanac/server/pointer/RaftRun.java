@@ -4,7 +4,7 @@ import almanac.engine.catalog.Membership;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.config.TlsFiles;
+import almanac.server.net.Sockets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,9 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -68,6 +65,7 @@ final class RaftRun implements AutoCloseable {
     RaftRun(
             ClusterConfig cluster,
             NodeConfig node,
+            Sockets sockets,
             Path folder,
             Admission admission,
             long term,
@@ -83,18 +81,6 @@ final class RaftRun implements AutoCloseable {
 
         RaftGate gate =
                 new RaftGate(cluster.secretFile()::accepted, image.position().groupId(), node.id());
-        Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate));
-        if (cluster.usesTls()) {
-            TlsFiles files = TlsFiles.of(cluster, node.host());
-            GrpcConfigKeys.TLS.setConf(
-                    parameters,
-                    new GrpcTlsConfig(
-                            files.key().toFile(),
-                            files.certificate().toFile(),
-                            files.authorities().toFile(),
-                            /* mTlsEnabled= */ false));
-        }
         // Ratis wants a newcomer to start with no peers. It then votes only once the leader has taken it in.
         this.votersAtStart = Voters.idsOf(admission.voters());
         // Otherwise a port that is in use ends the whole process.
@@ -103,8 +89,8 @@ final class RaftRun implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(node.id()))
                 .setGroup(RaftGroup.valueOf(
                         gate.group(), votersAtStart.contains(node.id()) ? admission.voters() : List.of()))
-                .setProperties(settings.properties(node, folder))
-                .setParameters(parameters)
+                .setProperties(settings.properties(folder))
+                .setParameters(new RaftTransport.Factory(node, sockets, gate).asParameters())
                 .setStateMachine(machine)
                 .setOption(RaftStorage.StartupOption.FORMAT)
                 .build();
@@ -185,13 +171,6 @@ final class RaftRun implements AutoCloseable {
                 purgedNanos = System.nanoTime();
             }
             nextSnapshotAtBytes = appliedBytes + Math.max(settings.snapshotBytes(), snapshotBytes);
-        }
-    }
-
-    /** gRPC backs off for up to two minutes from a peer that was away, which would hold up the next election. */
-    void reconnect(String peer) {
-        if (!division.getInfo().isLeader() && division.getRaftConf().getPeer(RaftPeerId.valueOf(peer)) != null) {
-            server.getServerRpc().handleException(RaftPeerId.valueOf(peer), new IOException("it is back"), true);
         }
     }
 

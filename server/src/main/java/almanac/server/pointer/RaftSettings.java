@@ -1,15 +1,11 @@
 package almanac.server.pointer;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.server.config.ClusterConfig;
-import almanac.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -34,12 +30,10 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
                 cluster.setting("pointer_feed_bytes", Math.min(64 << 20, heapBytes / 32)));
     }
 
-    RaftProperties properties(NodeConfig node, Path run) {
+    RaftProperties properties(Path run) {
         RaftProperties properties = new RaftProperties();
-        RaftConfigKeys.Rpc.setType(properties, new SyncedAppends.Transport());
+        RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
-        GrpcConfigKeys.Server.setHost(properties, node.listenHost());
-        GrpcConfigKeys.Server.setPort(properties, requireNonNull(node.raftPort()));
 
         Rpc.setTimeoutMin(properties, millis(electionMillis));
         // This is how long a candidate may wait for its votes, and a leader for its followers. Starved members need
@@ -48,12 +42,10 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         Rpc.setTimeoutMax(properties, millis(electionMillis * LONGEST_TIMEOUT_FACTOR));
         Rpc.setFirstElectionTimeoutMax(properties, millis(electionMillis * 3 / 2));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 2));
-        // By default a pause of a minute closes the server, and a follower that was away is tried only every 5 s.
+        // By default a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
-        Log.Appender.setRetryPolicy(properties, "1ms,5, 100ms,2000000000");
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(10_000));
 
-        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // A follower appends on the thread that received the entries, which saves two hand-overs.
         Log.setAppendEntriesComposeEnabled(properties, false);
         // Commit marks serve only a log that Ratis reopens, and each costs a further round of syncs.

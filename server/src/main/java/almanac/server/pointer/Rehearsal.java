@@ -6,6 +6,8 @@ import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.Update;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -43,12 +45,13 @@ final class Rehearsal {
                 new Image(
                         Position.firstOf(1, ThreadLocalRandom.current().nextLong()), new Changes(0, true, List.of())));
         ClusterConfig stage = new ClusterConfig(cluster.folder(), cast, Map.of());
+        Sockets plain = new PeerNetwork(cluster.secret()).sockets();
         List<RaftRun> runs = new ArrayList<>();
         try (Feed feed = new Feed()) {
             feed.start();
             for (NodeConfig node : cast) {
                 Path run = new MemberDisk(folder.resolve(node.id())).install(admission.image());
-                runs.add(new RaftRun(stage, node, run, admission, 1, Pledge.unkept(), feed::wake));
+                runs.add(new RaftRun(stage, node, plain, run, admission, 1, Pledge.unkept(), feed::wake));
             }
             return lead(runs, feed, isCalledOff);
         } finally {

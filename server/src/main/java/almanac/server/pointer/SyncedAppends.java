@@ -1,87 +1,54 @@
 package almanac.server.pointer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
+import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.rpc.RpcFactory;
-import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.leader.FollowerInfo;
-import org.apache.ratis.server.leader.LeaderState;
-import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Keeps a follower from acknowledging entries that it hasn't synced. Ratis answers at once for those that it already
- * holds in memory, and keeps replies in order only within one stream, so a resend on a new stream would overtake the
- * sync. Here the order holds across streams, which delays no reply while there is only one.
+ * holds in memory, so a resend would overtake the sync. Here each answer waits for all earlier appends, on whichever link they came.
  *
  * <p>Each vote, acknowledgement and word of a commit also enters the {@link Pledge} here, before it leaves.
  */
 final class SyncedAppends {
-    /** gRPC with this in front of the server. Ratis makes it from its name. */
-    static final class Transport implements RpcType {
-        @Override
-        public String name() {
-            return Transport.class.getName();
-        }
-
-        @Override
-        public RpcFactory newFactory(Parameters parameters) {
-            return new GrpcFactory(parameters) {
-                @Override
-                public GrpcServices newRaftServerRpc(RaftServer server) {
-                    return super.newRaftServerRpc(new SyncedAppends(server).asServer());
-                }
-
-                @Override
-                public LogAppender newLogAppender(
-                        RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
-                    return new Appender(leader, state, follower);
-                }
-            };
-        }
-    }
-
     private final RaftServer server;
     /** Completes once every append so far has been synced, or has failed. */
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(true);
 
-    private SyncedAppends(RaftServer server) {
+    SyncedAppends(RaftServer server) {
         this.server = server;
     }
 
-    private RaftServer asServer() {
-        Class<?>[] types = {RaftServer.class};
-        return (RaftServer) Proxy.newProxyInstance(types[0].getClassLoader(), types, (_, method, arguments) -> {
-            if (method.getName().equals("appendEntriesAsync")
-                    && arguments[0] instanceof AppendEntriesRequestProto request
-                    && request.getEntriesCount() > 0) {
-                return append(request);
-            }
-            try {
-                Object result = method.invoke(server, arguments);
-                if (result instanceof RequestVoteReplyProto vote) {
-                    machineOf(divisionOf(vote.getServerReply().getRaftGroupId()))
-                            .pledge()
-                            .enter(vote.getTerm());
-                }
-                return result;
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
+    CompletableFuture<? extends Message> answer(Message request) throws IOException {
+        return switch (request) {
+            case AppendEntriesRequestProto entries when entries.getEntriesCount() > 0 -> append(entries);
+            case AppendEntriesRequestProto heartbeat -> server.appendEntriesAsync(heartbeat);
+            case RequestVoteRequestProto candidate -> completedFuture(vote(candidate));
+            case InstallSnapshotRequestProto notice -> completedFuture(server.installSnapshot(notice));
+            case StartLeaderElectionRequestProto handOver -> completedFuture(server.startLeaderElection(handOver));
+            default -> throw new ProtocolException("that is no request");
+        };
+    }
+
+    private RequestVoteReplyProto vote(RequestVoteRequestProto candidate) throws IOException {
+        RequestVoteReplyProto vote = server.requestVote(candidate);
+        machineOf(divisionOf(vote.getServerReply().getRaftGroupId())).pledge().enter(vote.getTerm());
+        return vote;
     }
 
     /** The flush index alone won't do: until a waiting truncation has run, it counts the entries that are to go. */
@@ -97,7 +64,7 @@ final class SyncedAppends {
         });
     }
 
-    /** The first attempt's write may have failed. A refusal ends the stream, and the leader sends the entries again. */
+    /** The first attempt's write may have failed. A refusal ends the link, and the leader sends the entries again. */
     private void acknowledge(AppendEntriesRequestProto request, long index) {
         try {
             RaftServer.Division division = divisionOf(request.getServerRequest().getRaftGroupId());

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
@@ -251,7 +250,7 @@ class PointerChangesTest {
     @Test
     void voterWhoseSenderRatisDroppedGetsEntriesAgain() throws IOException {
         AtomicBoolean dropped = new AtomicBoolean();
-        CodeInjectionForTesting.put(GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST, (_, _, arguments) -> {
+        CodeInjectionForTesting.put(Appender.SENDS, (_, _, arguments) -> {
             if (arguments[0] instanceof AppendEntriesRequestProto append
                     && append.getServerRequest().getReplyId().toStringUtf8().equals("p3")
                     && dropped.compareAndSet(false, true)) {
@@ -267,7 +266,7 @@ class PointerChangesTest {
 
             assertThat(dropped).isTrue();
         } finally {
-            CodeInjectionForTesting.remove(GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST);
+            CodeInjectionForTesting.remove(Appender.SENDS);
         }
     }
 

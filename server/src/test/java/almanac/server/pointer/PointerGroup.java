@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,6 +105,13 @@ final class PointerGroup implements AutoCloseable {
 
     NodeConfig node(int member) {
         return everListed.get(member);
+    }
+
+    /** To a member's Raft port. Nothing has been sent on it yet. */
+    RaftLink linkTo(int member) throws IOException {
+        Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), node(member).raftPort());
+        return new RaftLink(socket, socket);
     }
 
     PointerService service(int member) {

@@ -9,7 +9,10 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
 import almanac.engine.port.PointerStore.SwapResult.Conflict;
 import almanac.server.net.PeerNetwork;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +23,10 @@ import org.apache.ratis.proto.RaftProtos.GroupListRequestProto;
 import org.apache.ratis.proto.RaftProtos.GroupManagementRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.grpc.AdminProtocolServiceGrpc;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,7 @@ class PointerServiceTest {
     }
 
     @Test
-    void bothPortsRefuseCallersWithoutTheSecret() {
+    void bothPortsRefuseCallersWithoutTheSecret() throws IOException {
         long groupId;
         try (MemberCalls stranger = new MemberCalls(new PeerNetwork("wrong"));
                 MemberCalls node = new MemberCalls(group.network)) {
@@ -99,27 +100,28 @@ class PointerServiceTest {
                     .position()
                     .groupId();
         }
-        ManagedChannel channel = NettyChannelBuilder.forAddress(
-                        "127.0.0.1", group.node(0).raftPort())
-                .proxyDetector(_ -> null)
-                .usePlaintext()
-                .build();
-        try {
-            var raft = RaftServerProtocolServiceGrpc.newBlockingStub(channel);
-            var admin = AdminProtocolServiceGrpc.newBlockingStub(channel);
-            assertThat(raft.requestVote(vote(group.cluster.secret(), groupId, "p0"))
-                            .getTerm())
-                    .isPositive();
-            assertThatThrownBy(() -> raft.requestVote(vote("wrong", groupId, "p0")))
-                    .hasMessage("PERMISSION_DENIED");
-            assertThatThrownBy(() -> raft.requestVote(vote(group.cluster.secret(), groupId, "p1")))
-                    .hasMessage("PERMISSION_DENIED");
-            assertThatThrownBy(() -> admin.groupList(GroupListRequestProto.getDefaultInstance()))
-                    .hasMessage("PERMISSION_DENIED");
-            assertThatThrownBy(() -> admin.groupManagement(GroupManagementRequestProto.getDefaultInstance()))
-                    .hasMessage("PERMISSION_DENIED");
-        } finally {
-            channel.shutdownNow();
+        String secret = group.cluster.secret();
+        assertThat(ask(secret, groupId, vote(secret, groupId, "p0")).getTerm()).isPositive();
+        assertRefused("wrong", groupId, vote("wrong", groupId, "p0"));
+        assertRefused("wrong", groupId, vote(secret, groupId, "p0"));
+        assertRefused(secret, groupId, vote("wrong", groupId, "p0"));
+        assertRefused(secret, groupId, vote(secret, groupId, "p1"));
+        assertRefused(secret, groupId, GroupListRequestProto.getDefaultInstance());
+        assertRefused(secret, groupId, GroupManagementRequestProto.getDefaultInstance());
+    }
+
+    private void assertRefused(String secret, long groupId, Message request) {
+        assertThatThrownBy(() -> ask(secret, groupId, request))
+                .isInstanceOfAny(EOFException.class, SocketException.class)
+                .isNotInstanceOf(ConnectException.class);
+    }
+
+    private RequestVoteReplyProto ask(String secret, long groupId, Message request) throws IOException {
+        ByteString token = RaftGate.groupOf(secret, groupId).toByteString();
+        try (RaftLink link = group.linkTo(0)) {
+            link.greet(token);
+            link.ask(request);
+            return link.awaitAnswer(RequestVoteReplyProto.class, 60_000);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.port.PointerStore.Changes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -16,12 +17,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
-import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +42,7 @@ class SyncedAppendsTest {
                 RaftRun _ = new RaftRun(
                         group.cluster,
                         group.node(0),
+                        group.network.sockets(),
                         new MemberDisk(group.folder(0)).install(image),
                         new Admission(
                                 group.cluster.nodes().stream()
@@ -54,18 +52,16 @@ class SyncedAppendsTest {
                         START.term(),
                         Pledge.unkept(),
                         () -> {})) {
-            ManagedChannel channel = NettyChannelBuilder.forAddress(
-                            "127.0.0.1", group.node(0).raftPort())
-                    .usePlaintext()
-                    .build();
+            List<RaftLink> links = new ArrayList<>();
             try {
                 AppendEntriesRequestProto heartbeat = heartbeat(group);
                 for (int stream = 0; stream < 2; stream++) {
-                    StreamObserver<AppendEntriesRequestProto> requests = open(channel);
-                    requests.onNext(withEntry(heartbeat));
+                    RaftLink requests = open(group, heartbeat);
+                    links.add(requests);
+                    requests.ask(withEntry(heartbeat));
                     // Each heartbeat's answer shows that the follower has dealt with what came before.
                     for (int beat = 0; beat < HEARTBEATS; beat++) {
-                        requests.onNext(heartbeat);
+                        requests.ask(heartbeat);
                         assertThat(replies.take().getMatchIndex()).isNegative();
                     }
                 }
@@ -75,7 +71,7 @@ class SyncedAppendsTest {
                         .allMatch(reply -> reply.getMatchIndex() == START.index() + 1);
             } finally {
                 disk.complete(true);
-                channel.shutdownNow();
+                links.forEach(RaftLink::close);
             }
         } finally {
             CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
@@ -109,21 +105,19 @@ class SyncedAppendsTest {
                 .build();
     }
 
-    private StreamObserver<AppendEntriesRequestProto> open(ManagedChannel channel) {
-        return RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(new StreamObserver<>() {
-            @Override
-            public void onNext(AppendEntriesReplyProto reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public void onError(Throwable failure) {
+    private RaftLink open(PointerGroup group, AppendEntriesRequestProto heartbeat) throws IOException {
+        RaftLink link = group.linkTo(0);
+        link.greet(heartbeat.getServerRequest().getRaftGroupId().getId());
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                while (true) {
+                    replies.add(link.awaitAnswer(AppendEntriesReplyProto.class, 90_000));
+                }
+            } catch (IOException _) {
                 // Fails whichever assertion is next.
                 replies.add(AppendEntriesReplyProto.getDefaultInstance());
             }
-
-            @Override
-            public void onCompleted() {}
         });
+        return link;
     }
 }
