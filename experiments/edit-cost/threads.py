@@ -40,7 +40,7 @@ for task, (role, name, nanos, slices) in after.items():
 code = bench.wait()
 each = lambda pattern, unit=1: ",".join(f"{sum(float(v or 0) for k, v in line.items() if re.fullmatch(pattern, k)) / unit:.1f}" for line in lines)
 print(f"exit {code}, stolen {(stolen_after - stolen) / 100:.0f} s | cores {roles.total():.2f}:", *(f"{role} {cores:.2f}" for role, cores in sorted(roles.items())),
-      "| k edits/s", each(".*ack.*count", 5000), "| hot p50", each(".*ack.*replaced_p50_ms"), "p99", each(".*ack.*replaced_p99_ms"),
+      "| k edits/s", each(".*ack.*count", 5000), "| p99: hot", each(".*ack.*replaced_p99_ms"),
       "| others", each(".*ack.*others_p99_ms"), "| visible", each(".*visible.*others_p99_ms"), "| lookups", each("lookup.*others_p99_ms"))
 print("; ".join(f"{name} {cores:.2f} {wakings[name] / 1000:.1f}k" for name, cores in threads.most_common(int(os.environ.get("THREADS", 8)))))
 print(read(work + "/out") if code else "".join(re.findall(r".*WRONG.*\n", read(work + "/out"))), end="")

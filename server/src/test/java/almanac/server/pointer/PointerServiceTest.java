@@ -4,6 +4,9 @@ import static almanac.server.pointer.PointerGroup.swap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.Socket;
+import java.net.InetAddress;
+import java.util.ArrayList;
 import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
@@ -108,6 +111,29 @@ class PointerServiceTest {
         assertRefused(secret, groupId, vote(secret, groupId, "p1"));
         assertRefused(secret, groupId, GroupListRequestProto.getDefaultInstance());
         assertRefused(secret, groupId, GroupManagementRequestProto.getDefaultInstance());
+    }
+
+    @Test
+    void raftPortKeepsOnlySoManySilentStrangers() throws IOException {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() <= RaftPort.MOST_STRANGERS) {
+                strangers.add(new Socket(InetAddress.getLoopbackAddress(), group.node(0).raftPort()));
+            }
+            // Less than the time that each has for its greeting.
+            strangers.getFirst().setSoTimeout(50_000);
+            assertThat(strangers.getFirst().getInputStream().read()).isNegative();
+
+            try (MemberCalls node = new MemberCalls(group.network)) {
+                long groupId = Report.read(post(node, Wire.REPORT, MemberCalls.EMPTY)).position().groupId();
+                String secret = group.cluster.secret();
+                assertThat(ask(secret, groupId, vote(secret, groupId, "p0")).getTerm()).isPositive();
+            }
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
     }
 
     private void assertRefused(String secret, long groupId, Message request) {
