@@ -54,4 +54,5 @@ for variant in variants:
           *(f"{of(s + '_p50_ms'):.1f},{of(s + '_p99_ms'):.1f}" for s in (".*ack.*replaced", ".*ack.*others", ".*visible.*others", "lookup.*others") if of(s + "_p50_ms")),
           f"| {of('rate put'):.0f}", *(f"{of('hop ' + hop):.1f}" for hop in HOPS))
 print("; ".join(f"{name} {cores:.2f}" for name, cores in threads.most_common(12)))
+print("".join(re.findall(r".*WRONG.*\n", read(work + "/out"))), end="")
 subprocess.run(["rm", "-rf", work])

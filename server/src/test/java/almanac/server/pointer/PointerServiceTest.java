@@ -4,9 +4,6 @@ import static almanac.server.pointer.PointerGroup.swap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.Socket;
-import java.net.InetAddress;
-import java.util.ArrayList;
 import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
@@ -15,8 +12,11 @@ import almanac.server.net.PeerNetwork;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -118,16 +118,20 @@ class PointerServiceTest {
         List<Socket> strangers = new ArrayList<>();
         try {
             while (strangers.size() <= RaftPort.MOST_STRANGERS) {
-                strangers.add(new Socket(InetAddress.getLoopbackAddress(), group.node(0).raftPort()));
+                strangers.add(new Socket(
+                        InetAddress.getLoopbackAddress(), group.node(0).raftPort()));
             }
             // Less than the time that each has for its greeting.
             strangers.getFirst().setSoTimeout(50_000);
             assertThat(strangers.getFirst().getInputStream().read()).isNegative();
 
             try (MemberCalls node = new MemberCalls(group.network)) {
-                long groupId = Report.read(post(node, Wire.REPORT, MemberCalls.EMPTY)).position().groupId();
+                long groupId = Report.read(post(node, Wire.REPORT, MemberCalls.EMPTY))
+                        .position()
+                        .groupId();
                 String secret = group.cluster.secret();
-                assertThat(ask(secret, groupId, vote(secret, groupId, "p0")).getTerm()).isPositive();
+                assertThat(ask(secret, groupId, vote(secret, groupId, "p0")).getTerm())
+                        .isPositive();
             }
         } finally {
             for (Socket stranger : strangers) {
