@@ -10,6 +10,7 @@ import almanac.checker.record.Recorder;
 import almanac.checker.verify.Report;
 import almanac.checker.verify.Verifier;
 import almanac.checker.workload.Cluster;
+import almanac.checker.workload.Pace;
 import almanac.checker.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
@@ -34,6 +35,10 @@ import picocli.CommandLine.Parameters;
 public final class Main {
     /** The last of the ports that a cluster may take, which none of these is large enough to need. */
     private static final int RELAY_OFFSET = 199;
+
+    private static final String SLOWDOWN = "${env:ALMANAC_CHECK_SLOWDOWN:-1}";
+    private static final String SLOWDOWN_HELP =
+            "Divides the rates of all requests, for a small machine. Also ALMANAC_CHECK_SLOWDOWN.";
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Main())
@@ -68,6 +73,8 @@ public final class Main {
                             paramLabel = "N",
                             description = "Multiplies the rate of edits.")
                     int editFactor,
+            @Option(names = "--slowdown", defaultValue = SLOWDOWN, paramLabel = "N", description = SLOWDOWN_HELP)
+                    int slowdown,
             @Option(names = "--serving", paramLabel = "N", description = "Serving nodes, if not 3. Only for SEPARATE.")
                     @Nullable
                     Integer serving,
@@ -128,7 +135,7 @@ public final class Main {
                     options,
                     s3,
                     seed,
-                    editFactor,
+                    new Pace(editFactor, slowdown),
                     onlyNightly,
                     kinds == null ? Kind.ROUND : kinds,
                     faults,
@@ -144,7 +151,7 @@ public final class Main {
             List<String> given,
             @Nullable S3Relay s3,
             long seed,
-            int editFactor,
+            Pace pace,
             boolean onlyNightly,
             List<Kind> kinds,
             int faults,
@@ -167,7 +174,7 @@ public final class Main {
                         s3,
                         kinds.stream().anyMatch(Kind::failsDisk));
                 Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
+                Workload workload = new Workload(local::cluster, recorder, seed, pace)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
             if (onlyNightly) {
                 workload.startNightly();
@@ -202,11 +209,13 @@ public final class Main {
                     Path stopFile,
             @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Fixes the clients' choices.")
                     long seed,
+            @Option(names = "--slowdown", defaultValue = SLOWDOWN, paramLabel = "N", description = SLOWDOWN_HELP)
+                    int slowdown,
             @Parameters(paramLabel = "RECORD", description = "The file to write.") Path file)
             throws IOException, InterruptedException {
         Cluster nodes = Cluster.read(cluster);
         try (Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(() -> nodes, recorder, seed, 1)) {
+                Workload workload = new Workload(() -> nodes, recorder, seed, new Pace(1, slowdown))) {
             workload.start(true);
             for (long second = 0; second < seconds && (stopFile == null || !Files.exists(stopFile)); second++) {
                 Thread.sleep(1000);

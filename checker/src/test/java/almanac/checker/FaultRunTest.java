@@ -8,6 +8,7 @@ import almanac.checker.record.Recorder;
 import almanac.checker.verify.Promise;
 import almanac.checker.verify.Report;
 import almanac.checker.verify.Verifier;
+import almanac.checker.workload.Pace;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -32,7 +33,7 @@ class FaultRunTest {
                 List.of("--port=" + freePorts()),
                 null,
                 1,
-                1,
+                new Pace(1, 1),
                 /* onlyNightly= */ false,
                 kinds,
                 kinds.size(),

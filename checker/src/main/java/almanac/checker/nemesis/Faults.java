@@ -52,7 +52,10 @@ final class Faults {
             case DISK_ERROR_IN_ELECTION -> new DiskFaults(scene).inElection();
             default -> {
                 if (kind.holdsUpload()) {
-                    inMidStream(kind, victims(kind));
+                    // A new file is spread as it arrives, and one like the last is compared at the copies.
+                    inMidStream(kind, victims(kind), /* alike= */ false);
+                    scene.awaitWhole(false);
+                    inMidStream(kind, victims(kind), /* alike= */ true);
                 } else {
                     make(kind, victims(kind));
                 }
@@ -61,10 +64,8 @@ final class Faults {
     }
 
     /** A large upload waits with most of its file sent. Its rest goes after the fault, or sometimes during it. */
-    private void inMidStream(Kind kind, List<Node> victims) throws IOException, InterruptedException {
+    private void inMidStream(Kind kind, List<Node> victims, boolean alike) throws IOException, InterruptedException {
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
-        // A file that is stored whole is spread as it arrives, and one like the last is compared at the copies.
-        boolean alike = scene.random().nextInt(4) < (kind == Kind.STREAM_DAMAGE_BUILDER ? 3 : 2);
         try {
             scene.workload().holdUpload(alike, goOn);
             scene.sleep(0, 1500);

@@ -25,6 +25,7 @@ public enum Promise {
     EXACT_HISTORY("The history lists each commit as it was, for as long as promised"),
     LATEST("A table's description gives its latest version, columns and rows"),
     FORWARD("A copy, or a client library, never goes back"),
+    NODE_FORWARD("A serving node's replies don't go back while it runs"),
     TOKENS("A lookup gets its min_version or later, or is refused"),
     HONEST_LABELS("An answer that isn't labelled stale is at most 5 s old"),
     CATCH_UP("Every serving node comes to answer from the latest version"),

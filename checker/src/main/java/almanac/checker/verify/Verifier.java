@@ -49,6 +49,7 @@ public final class Verifier {
                     : recoveries.get(life).lostMicros();
             verifier.verifyCluster(
                     origin,
+                    only(Fault.class, record),
                     calls.stream()
                             .filter(call -> call.startMicros() >= from && call.startMicros() < until)
                             .toList());
@@ -67,7 +68,7 @@ public final class Verifier {
         return report;
     }
 
-    private void verifyCluster(@Nullable Recovered origin, List<Call> calls) {
+    private void verifyCluster(@Nullable Recovered origin, List<Fault> faults, List<Call> calls) {
         Backup backup = origin == null ? null : new Backup(origin, calls, report);
         calls.stream()
                 .collect(Collectors.groupingBy(Call::table, TreeMap::new, Collectors.toList()))
@@ -87,6 +88,7 @@ public final class Verifier {
                             found -> tables.put(name, verifyTable(name, own, found)),
                             () -> report.remark("Table " + name + " could not be checked after " + origin + "."));
                 });
+        new NodeVersions(faults).check(calls, report);
         if (backup != null) {
             backup.checkOneMoment();
         }

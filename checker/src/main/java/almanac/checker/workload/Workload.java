@@ -38,10 +38,8 @@ import java.util.stream.IntStream;
 public final class Workload implements AutoCloseable {
     private static final long LATE_LANDING_MICROS = 15_000_000;
 
+    /** Seldom, since the next file is then stored whole, and not as a difference. */
     private static final int RESHARD_MILLIS = 60_000;
-
-    /** The next file is then stored whole. By the clock, that would be nearly every file on a slow machine. */
-    private static final int NIGHTS_PER_RESHARD = 12;
 
     private static final Duration HOLD_PATIENCE = Duration.ofMinutes(1);
 
@@ -53,7 +51,7 @@ public final class Workload implements AutoCloseable {
     private final Lookups client;
     private final SplittableRandom seeds;
     private final String tenant;
-    private final int editFactor;
+    private final Pace pace;
     private final Profile keyed;
     private final List<Clients> tables = new ArrayList<>();
     private volatile Schedule load = new Schedule();
@@ -66,12 +64,9 @@ public final class Workload implements AutoCloseable {
 
     private record Clients(Session session, Writes writes, Reader reader, Listings listings, Uploader uploader) {}
 
-    /**
-     * @param current the cluster's nodes at any moment
-     * @param editFactor multiplies the rate of edits
-     */
-    public Workload(Supplier<Cluster> current, Recorder recorder, long seed, int editFactor) {
-        this.editFactor = editFactor;
+    /** @param current the cluster's nodes at any moment */
+    public Workload(Supplier<Cluster> current, Recorder recorder, long seed, Pace pace) {
+        this.pace = pace;
         keyed = Profile.keyed(seed);
         this.cluster = current;
         Cluster cluster = current.get();
@@ -178,10 +173,13 @@ public final class Workload implements AutoCloseable {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
             Editor editor = new Editor(table.session(), table.writes(), reader);
-            every(Math.ceilDiv(profile.editMillis(), editFactor), 24, editor::edit);
+            every(Math.ceilDiv(profile.editMillis(), pace.editFactor()), 24, editor::edit);
             every(5 * profile.editMillis(), 1, editor::editOrClear);
             if (profile.equals(Profile.NIGHTLY)) {
-                every(profile.uploadMillis(), 1, random -> inNightlyTurn(() -> passNight(table, random)));
+                every(
+                        profile.uploadMillis(),
+                        1,
+                        random -> inNightlyTurn(() -> table.uploader().change(random)));
             } else {
                 every(profile.uploadMillis(), 2, table.uploader()::change);
             }
@@ -193,20 +191,13 @@ public final class Workload implements AutoCloseable {
             every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
             every(500, 2, random -> reader.info(random, Step.READ));
             every(2000, 1, random -> Tokens.use(table.session(), random, revokedToken, new Request.Revoked(0)));
-            if (profile.stages() && !profile.equals(Profile.NIGHTLY)) {
+            if (profile.stages()) {
                 every(RESHARD_MILLIS, 1, random -> setShards(table.session(), random, 1 << random.nextInt(5)));
             }
             if (profile.moves()) {
                 every(3000, 1, random -> setCopies(table.session(), random));
             }
         }
-    }
-
-    private void passNight(Clients table, RandomGenerator random) {
-        if (random.nextInt(NIGHTS_PER_RESHARD) == 0) {
-            setShards(table.session(), random, 1 << random.nextInt(5));
-        }
-        table.uploader().change(random);
     }
 
     /** Waits for the next moment at which a large upload is being staged or committed. */
@@ -313,7 +304,7 @@ public final class Workload implements AutoCloseable {
     }
 
     private void every(int meanMillis, int atOnce, Consumer<RandomGenerator> action) {
-        load.every(seeds.split(), meanMillis, atOnce, action);
+        load.every(seeds.split(), meanMillis * pace.slowdown(), atOnce, action);
     }
 
     private void forEachTable(BiConsumer<Clients, RandomGenerator> action) throws InterruptedException {

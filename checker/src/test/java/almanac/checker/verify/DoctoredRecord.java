@@ -49,8 +49,13 @@ abstract class DoctoredRecord {
     }
 
     void lookup(long minVersion, long version, String value) {
-        String reply = "{'version':%d,'stale':false,'copy':'serve-1','rows':[{'k':'%s','a':'%s','b':'','c':''}]}"
-                .formatted(version, KEY, value);
+        lookupFrom("serve-1", minVersion, version, value);
+    }
+
+    /** It is always serve-1 that is asked. */
+    void lookupFrom(String copy, long minVersion, long version, String value) {
+        String reply = "{'version':%d,'stale':false,'copy':'%s','rows':[{'k':'%s','a':'%s','b':'','c':''}]}"
+                .formatted(version, copy, KEY, value);
         call("", Step.READ, new Lookup(List.of(KEY), minVersion, Route.KEYS), 200, reply);
     }
 

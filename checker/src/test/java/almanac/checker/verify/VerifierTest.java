@@ -114,7 +114,22 @@ class VerifierTest extends DoctoredRecord {
         call("second", Step.WRITE, put("y"), 200, "{'version':3}");
         lookup(0, 3, "y");
         lookup(0, 2, "x");
-        assertThat(broken()).containsExactly(Promise.FORWARD);
+        assertThat(broken()).containsExactly(Promise.FORWARD, Promise.NODE_FORWARD);
+    }
+
+    @Test
+    void catchesANodeThatGoesBackToItsOwnCopyWithoutARestart() {
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        lookupFrom("serve-2", 3, 3, "y");
+        record.add(new Entry.Fault("kill", List.of("serve-1"), nowMicros, nowMicros + 1));
+        lookup(0, 2, "x");
+        assertThat(broken()).isEmpty();
+
+        lookupFrom("serve-2", 3, 3, "y");
+        record.add(new Entry.Fault("cut-off", List.of("serve-1"), nowMicros, nowMicros + 100));
+        record.add(new Entry.Fault("kill", List.of("serve-2"), nowMicros, nowMicros + 100));
+        lookup(0, 2, "x");
+        assertThat(broken()).containsExactly(Promise.NODE_FORWARD);
     }
 
     @Test
