@@ -218,7 +218,7 @@ class RetryMatrixTest {
             assertThat(after).isEqualTo(before);
             return;
         }
-        judgeFirstOutcome(test, outcome, before, after);
+        judgeFirstOutcome(test, table, outcome, before, after);
         if (test.holdsKey()) {
             assertThat(test.sender().send(firstNode, target)).isEqualTo(outcome);
             assertThat(State.of(table)).isEqualTo(after);
@@ -226,7 +226,7 @@ class RetryMatrixTest {
     }
 
     /** A write of which the cluster had nothing simply comes after the change. One that had its base must respect it. */
-    private static void judgeFirstOutcome(Case test, Told outcome, State before, State after) {
+    private static void judgeFirstOutcome(Case test, Table table, Told outcome, State before, State after) {
         // A pipe that was cut before its end has no content to be known by, so its rerun is a new upload.
         boolean isNewPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
         boolean hadBase = !isNewPipe && test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
@@ -234,7 +234,7 @@ class RetryMatrixTest {
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));
         if (test.change() == Change.NEW_COLUMN || test.change() == Change.NEW_RULE) {
-            assertThat(outcome).isIn(behindGate(test, hadBase, new Told.Committed(before.version() + 1)));
+            assertThat(outcome).isEqualTo(behindGate(test, table, hadBase, before));
         } else if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
                 || (isNewPipe && test.change() != Change.DROP)
@@ -256,20 +256,22 @@ class RetryMatrixTest {
     }
 
     /** An upload that is still open passes by the rules of its opening. For the columns, a base is enough. */
-    private static List<Told> behindGate(Case test, boolean hadBase, Told committed) {
+    private static Told behindGate(Case test, Table table, boolean hadBase, State before) {
+        Told committed = new Told.Committed(before.version() + 1);
         if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*")
                 || (hadBase && test.shape() == Shape.PARTS)) {
-            return List.of(committed);
+            return committed;
         }
         if (test.change() == Change.NEW_RULE) {
-            return List.of(new Told.Refused("rule_violation"));
+            return new Told.Refused("rule_violation");
         }
         if (hadBase || test.name().matches("(put|patch|batch|.*as.edits).*")) {
-            return List.of(committed);
+            return committed;
         }
-        // Half a body may or may not have opened the upload.
-        Told refused = new Told.Refused("schema_mismatch");
-        return test.cut() == Cut.MID_BODY ? List.of(committed, refused) : List.of(refused);
+        // Half a body may or may not have opened the upload. The retry's base tells which.
+        boolean wasOpened = test.cut() == Cut.MID_BODY
+                && table.upload(table.uploads().getFirst().id()).status().base() < before.version();
+        return wasOpened ? committed : new Told.Refused("schema_mismatch");
     }
 
     private Told send(Call call, URI node, Target target) {

@@ -56,17 +56,22 @@ public final class Seeds {
 
     /**
      * The same for stories that must count each of the cases in the tally. Any change to the engine changes what a seed meets, so it plays
-     * on after the fixed seeds until they have. Chosen seeds needn't meet them.
+     * on after the fixed seeds until they have. A case may be no rarer for that: it is owed once more for each time that the usual number
+     * of stories is exceeded. Chosen seeds needn't meet them.
      */
     public void playUntilMet(Map<String, Integer> tally, LongConsumer story, String... cases) {
         play(story);
-        for (long seed = last + 1;
-                !areChosen() && Stream.of(cases).anyMatch(each -> tally.getOrDefault(each, 0) == 0);
-                seed++) {
-            if (seed > last + MOST_FURTHER) {
-                throw new AssertionError("The stories should meet " + List.of(cases) + ", but met " + tally);
+        long usual = last - first + 1 + fresh;
+        for (int further = 0; !areChosen(); further++) {
+            long owed = Math.ceilDiv(usual + further, usual);
+            if (Stream.of(cases).allMatch(each -> tally.getOrDefault(each, 0) >= owed)) {
+                return;
             }
-            play(runningTest(), seed, story);
+            if (further == Math.ceilDiv(MOST_FURTHER, usual) * usual) {
+                throw new AssertionError(
+                        "The stories should meet %s %d times, but met %s".formatted(List.of(cases), owed, tally));
+            }
+            play(runningTest(), last + 1 + further, story);
         }
     }
 

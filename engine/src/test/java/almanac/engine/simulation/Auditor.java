@@ -63,6 +63,9 @@ final class Auditor {
     /** Writes wait beyond so many runs. */
     private static final int MAX_RUNS = 48;
 
+    /** However many uploads and drops overtake the writes that wait. */
+    private static final int MOST_RUNS_EVER = MAX_RUNS + 10;
+
     /** A snapshot that a pointer named, with every file that reading its rows takes. */
     record Saved(Ledger ledger, Table table, List<FileRef> files) {}
 
@@ -299,7 +302,7 @@ final class Auditor {
         }
         assertThat((long) runsOf(table))
                 .as("the runs of edits or outcomes")
-                .isLessThanOrEqualTo(mostRuns.get(ledger.name));
+                .isLessThanOrEqualTo(Math.min(MOST_RUNS_EVER, mostRuns.get(ledger.name)));
     }
 
     private static int runsOf(Table table) {

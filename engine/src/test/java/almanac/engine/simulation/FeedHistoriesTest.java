@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,11 @@ class FeedHistoriesTest {
                     scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 1500);
                 }
             }
+            // By chance, only one story in ten would meet the guard.
+            setGates(twoKeysPercent(), new ColumnRules(Map.of()));
+            for (int keys : List.of(KEYS, KEYS - 2, KEYS, KEYS - 3)) {
+                replace(index -> index < keys ? Map.of() : null);
+            }
         }
 
         private void write() {
@@ -116,8 +122,15 @@ class FeedHistoriesTest {
         private void setGates() {
             ColumnRule rule = new ColumnRule(dice.chance(0.5), null, null, null, List.of("1", "2"), null);
             ColumnRules rules = new ColumnRules(dice.chance(0.5) ? Map.of(dice.among(columns()), rule) : Map.of());
-            double twoKeys = 200.0 / (stillRows + KEYS + 1);
-            EditPolicy policy = new EditPolicy(null, null, null, dice.oneOf(100.0, twoKeys), rules, null);
+            setGates(dice.oneOf(100.0, twoKeysPercent()), rules);
+        }
+
+        private double twoKeysPercent() {
+            return 200.0 / (stillRows + KEYS + 1);
+        }
+
+        private void setGates(double maxRemovedPercent, ColumnRules rules) {
+            EditPolicy policy = new EditPolicy(null, null, null, maxRemovedPercent, rules, null);
             Caller caller = new Caller("admin", "gates " + dice.below(1 << 30));
             scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
         }
@@ -152,14 +165,18 @@ class FeedHistoriesTest {
         }
 
         private void replace(double change) {
+            replace(index -> dice.chance(change)
+                    ? anyRow("k" + index)
+                    : scene.ledger.now().file().get("k" + index));
+        }
+
+        private void replace(IntFunction<Map<String, String>> rowOrNull) {
             List<String> lines = new ArrayList<>(List.of("id," + String.join(",", columns())));
             IntStream.range(0, stillRows)
                     .forEach(row -> lines.add(
                             "still".repeat(8) + row + ",1".repeat(columns().size())));
             for (int index = 0; index < KEYS; index++) {
-                Map<String, String> row = dice.chance(change)
-                        ? anyRow("k" + index)
-                        : scene.ledger.now().file().get("k" + index);
+                Map<String, String> row = rowOrNull.apply(index);
                 if (row != null) {
                     lines.add("k" + index + cells(row));
                 }

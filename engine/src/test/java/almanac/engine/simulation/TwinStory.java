@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 
 /** A random history of one table. It follows only from its own dice and from the replies, so twins get the same one. */
 final class TwinStory {
+    /** Counts the replaces with a clash that the cluster's setting decided. */
+    static final String DEFAULT_CLASHES = "clashes by default";
+
     private static final int STEPS = 60;
     private static final int BUSY_KEYS = 10;
 
@@ -73,6 +76,7 @@ final class TwinStory {
     private final List<Runnable> open = new ArrayList<>();
 
     private TwinFile table = TwinFile.EMPTY;
+    private boolean mayHaveOwnOnClash;
 
     TwinStory(Twin twin, Dice dice) {
         this.twin = twin;
@@ -230,6 +234,7 @@ final class TwinStory {
                 dice.oneOf(100.0, 100.0, 100.0, 40.0, 5.0),
                 anyRules(),
                 dice.oneOf(EditPolicy.NEVER, anyExpiry()));
+        mayHaveOwnOnClash |= policy.onClash() != null;
         twin.write(
                 "configure " + policy,
                 (engine, caller) -> engine.tables().configure(TABLE, caller, null, null, policy),
@@ -421,6 +426,12 @@ final class TwinStory {
             }
             if (result.preview() == null) {
                 uploads.add(result);
+                if (what.startsWith("replace")
+                        && !what.contains("on_clash")
+                        && !mayHaveOwnOnClash
+                        && result.edits().clashes() > 0) {
+                    twin.client.tally.merge(DEFAULT_CLASHES, 1, Integer::sum);
+                }
             }
         }
         return result != null;

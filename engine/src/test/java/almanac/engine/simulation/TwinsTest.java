@@ -8,7 +8,6 @@ import almanac.reference.Seeds;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -54,11 +53,23 @@ class TwinsTest {
 
     @Test
     void differenceThatShowsIsCaught() {
-        Difference showing = Difference.inSettings("the file wins", (setup, _) -> setup.onClash = Terms.OnClash.FILE);
+        List<Difference> showing =
+                List.of(Difference.inSettings("the file wins", (setup, _) -> setup.onClash = Terms.OnClash.FILE));
 
-        // Not every history has a clash.
-        assertThatThrownBy(() -> LongStream.range(0, 4).forEach(seed -> compare(seed, List.of(showing))))
-                .hasMessageContaining("The twins differ");
+        Seeds.fixed(0, 3)
+                .playUntilMet(
+                        tally,
+                        seed -> {
+                            int clashesBefore = tally.getOrDefault(TwinStory.DEFAULT_CLASHES, 0);
+                            Transcript plain = Transcript.first();
+                            Twin.play(seed, List.of(), plain, tally);
+                            if (tally.getOrDefault(TwinStory.DEFAULT_CLASHES, 0) > clashesBefore) {
+                                assertThatThrownBy(
+                                                () -> Twin.play(seed, showing, plain.again(showing), new TreeMap<>()))
+                                        .hasMessageContaining("The twins differ");
+                            }
+                        },
+                        TwinStory.DEFAULT_CLASHES);
     }
 
     private void compare(long seed, List<Difference> differences) {

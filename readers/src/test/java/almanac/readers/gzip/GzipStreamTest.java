@@ -3,8 +3,10 @@ package almanac.readers.gzip;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -87,6 +89,30 @@ class GzipStreamTest {
             assertThat(stream.isDamaged()).isFalse();
         }
         assertThat(outputs).isGreaterThanOrEqualTo(4).isEqualTo(tasks / 2);
+    }
+
+    /** The rows before it let the ranges be so long that each would swell to hundreds of megabytes. */
+    @Test
+    void aBombThatOtherThreadsMeetStaysWithinTheirRoom() throws IOException {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        zipped.write(zip(rows(new SplittableRandom(5), 2 << 20), 1));
+        byte[] zeros = zip(new byte[16 << 20], 6);
+        for (int member = 0; member < 200; member++) {
+            zipped.write(zeros);
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
+        try (GzipStream stream = new GzipStream(inline)) {
+            stream.feed(zipped.toByteArray());
+            for (long taken = 0; taken < 600 << 20; ) {
+                byte[] bytes = stream.poll();
+                taken += bytes.length;
+                assertThat(bytes.length).isBetween(1, 2 << 20);
+                assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBefore)
+                        .isLessThan((64 << 20) + 2 * taken);
+            }
+        }
+        assertThat(tasks).isGreaterThan(4);
     }
 
     @Test

@@ -252,7 +252,8 @@ class CsvFilesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBombComesOutInSmallPiecesUntilTheLimit(boolean zstd) {
-        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20, Inflaters.NONE, _ -> {})) {
+        Inflaters inflaters = new Inflaters(Runnable::run, 4, 1L << 30);
+        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20, inflaters, _ -> {})) {
             input.feed(zstd ? Zstd.compress(new byte[40 << 20]) : gzip(new byte[40 << 20]));
             AlmanacException refusal = refusal(() -> {
                 while (!input.ended()) {
