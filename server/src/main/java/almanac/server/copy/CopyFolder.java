@@ -88,6 +88,10 @@ public final class CopyFolder implements MappedFiles {
     private final Neighbours neighbours;
     private final SharedWork shared;
     private final FairQueue downloads;
+
+    /** Edits and small uploads wait for keyed files, and a large index takes all the other threads for seconds. */
+    private final FairQueue keyedDownloads;
+
     private final Mappings mappings;
     private final Offers offers;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
@@ -148,6 +152,7 @@ public final class CopyFolder implements MappedFiles {
         this.neighbours = neighbours;
         this.shared = new SharedWork(isOnThisHost);
         this.downloads = new FairQueue("copy-download", threads);
+        this.keyedDownloads = new FairQueue("copy-keyed", threads);
         upkeep.scheduleWithFixedDelay(packed::dropOld, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -159,7 +164,7 @@ public final class CopyFolder implements MappedFiles {
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
-        return load(nameOf(file), downloads.of(address(file).owner()), path -> {
+        return load(nameOf(file), keyedDownloads.of(address(file).owner()), path -> {
             Offer offer = (store.compresses() && address(file).kind() == Address.Kind.BASE)
                             || ObjectNames.isDifference(nameOf(file))
                     ? Offer.COMPRESSED

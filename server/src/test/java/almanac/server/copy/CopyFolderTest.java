@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -78,6 +79,19 @@ class CopyFolderTest {
         Files.write(onlyFile(), otherSalt);
         assertThat(copies(NOBODY, 0).open(FILE, Route.STORE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
                 .isEqualTo(CONTENT);
+    }
+
+    @Test
+    void keyedFileDoesNotWaitForAnIndex() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0);
+        CompletableFuture<Boolean> mayEnd = new CompletableFuture<>();
+        CompletableFuture<MemorySegment> index = copies.make("index/1", 0, _ -> mayEnd.join());
+        try {
+            assertThat(copies.open(FILE, Route.STORE)).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            mayEnd.complete(true);
+            index.join();
+        }
     }
 
     @Test
