@@ -57,3 +57,8 @@ good, since it tried only those.
 Besides the two reported faults (a union of types for a cell, and bodies that weren't `binary`), OpenAPI Generator 7.16 rejected any lookup with
 a miss, in both ways of writing a nullable item. 7.25 reads `["object", "null"]`. Versions are now `int64`, since a recovery takes them past 2^32.
 Listing `application/x-ndjson` as an upload's body broke every upload: the generated client prefers any type with `json` in its name.
+
+## Kafka Streams on a broker
+
+A model ran `experiments/kafka/run` twice, on six busy cores: 20M events of seven tenants, in two partitions. Each time the application was killed twice, and came back with an empty disk.
+No event was missing or wrong, and about 38,000 came twice, as Kafka's default guarantee allows. Once warm, an event took 4.0 to 6.3 µs of its CPU. Exactly-once mode was not tried.

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Times rules, the guard against removals, authors, expiries and a feed's figures, on a small and a large table.
 
-experiments/feeds/features.py FOLDER PORT ROWS PART...; a PART is uploads, edits or expiries. See journal/feed-guards.md and journal/entry-tags.md.
+experiments/feeds/features.py FOLDER PORT ROWS PART...; a PART is uploads, edits, expiries or filters. See journal/feed-guards.md and journal/entry-tags.md.
 ALMANAC names another build's command. It leaves nothing in FOLDER.
 """
-import http.client, json, os, shutil, subprocess, sys, time, urllib.parse
+import http.client, json, multiprocessing, os, random, shutil, subprocess, sys, time, urllib.parse, uuid
 from pathlib import Path
 from statistics import median
 
@@ -99,6 +99,38 @@ def expiries():
         show(f"GET T, {call('GET', f'/tables/c{count}')['clashes']} of {count} clashes", [measured(lambda: call("GET", f"/tables/c{count}")) for _ in range(5)])
     [call("POST", f"/tables/l{number}/replace", "k,v\na,1\n") for number in range(500)]
     show("a list of 500 tables", [measured(lambda: call("GET", "/tables?limit=1000")) for _ in range(5)])
+
+
+def lookups(keys):
+    """The 99th percentile of single lookups over ten seconds, in ms."""
+    serving = http.client.HTTPConnection(urllib.parse.urlparse(next(node["url"] for node in config["nodes"] if "serve" in node["roles"])).netloc)
+    times, end = [], time.monotonic() + 10
+    while (start := time.monotonic()) < end:
+        serving.request("GET", "/v1/tenants/feeds/tables/found/rows/" + random.choice(keys), headers={"Authorization": "Bearer " + token})
+        assert json.load(serving.getresponse())["row"]
+        times.append(time.monotonic() - start)
+        time.sleep(0.001)
+    return round(1000 * sorted(times)[len(times) * 99 // 100], 2)
+
+
+def filters():
+    words = "Zürich café Straße storefront payments łódź database Ärger quiet host".split()
+    keys = [str(uuid.uuid4()) for _ in range(1_000_000)]
+    lines = (f"{key},team-{random.randrange(500)},{' '.join(random.choices(words, k=12))}\n" for key in keys)
+    call("POST", "/tables/found/replace", ("id,team,note\n" + "".join(lines)).encode())
+
+    def search(query):
+        page = call("GET", f"/tables/found/rows?{query}")
+        while page["next_cursor"]:
+            page = call("GET", f"/tables/found/rows?{query}&cursor={page['next_cursor']}")
+
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        for query in [None] + [None, "where=team:none", "contains=nowhere"] * 2:
+            beside, runs = pool.apply_async(lookups, [keys[::100]]), []
+            while query and not beside.ready():
+                runs.append(measured(lambda: search(query)))
+            print(f"lookups beside {query}: p99 {beside.get()} ms")
+            runs and show(query, runs)
 
 
 folder.mkdir(parents=True)
