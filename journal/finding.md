@@ -32,6 +32,10 @@ Most of that text has a letter beyond ASCII, and folding its case built a new st
 With ASCII folded a word at a time, and the JDK's search of strings, `contains` took 1.1 s on those rows (four cores for five nodes; median of four). Neither change was told from the noise alone.
 Fetching the next window while one is searched gave 0.9 s, with 1.0 at worst. `where` took 0.6 and then 0.75 s, so the host's noise is as large as that gain. A page still has one worker, for the lookups' sake.
 
+On other text, with `ß` or `Ä` in most rows, `contains` still took 3.4 to 4.1 s (`experiments/feeds/features.py FOLDER PORT 1M filters`, 1M rows of 135 MB on six busy cores).
+A table for the letters of two bytes brought that to 0.74 and 0.98 s, and 1.1 at worst. The old and the new folding agreed on five million random texts, malformed ones too, which matters for stored keys.
+`where` took 0.34 to 0.47 s. Single lookups of that table had a p99 of 1.3 to 2.3 ms beside searches, and 1.5 to 2.8 without.
+
 ## Compression
 
 One stream for the whole reply, on one worker. Packing each slice by itself would be parallel, but several gzip members in one reply are not safe with all HTTP clients, which may stop after the first.

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Unicode's full case folding. The table is frozen, since a later Java that knew more letters would lose stored keys. */
 final class CaseFolding {
@@ -22,10 +23,15 @@ final class CaseFolding {
     /** The chars of a text that folding may change: also halves of a pair, and what stands for malformed bytes. */
     private static final BitSet MAY_CHANGE = new BitSet();
 
+    private static final byte[] @Nullable [] OF_TWO_BYTES = new byte[0x800][];
+
     static {
         BEYOND_ASCII.keySet().forEach(MAY_CHANGE::set);
         MAY_CHANGE.set(Character.MIN_SURROGATE, Character.MAX_SURROGATE + 1);
         MAY_CHANGE.set(0xFFFD);
+        for (int letter = 0x80; letter < OF_TWO_BYTES.length; letter++) {
+            OF_TWO_BYTES[letter] = foldOrNull(Character.toString(letter));
+        }
     }
 
     private CaseFolding() {}
@@ -48,25 +54,50 @@ final class CaseFolding {
             all |= next;
             bytes[at] = next >= 'A' && next <= 'Z' ? (byte) (next | 0x20) : next;
         }
-        String letters = (all & TOP_BITS) != 0 ? new String(bytes, from, text.size() - from, UTF_8) : "";
-        if (mayChange(letters)) {
-            StringBuilder folded = new StringBuilder();
-            letters.codePoints().forEach(letter -> {
-                String other = BEYOND_ASCII.get(letter);
-                folded.append(other != null ? other : Character.toString(letter));
-            });
-            byte[] result = folded.toString().getBytes(UTF_8);
-            text.truncate(from).raw(result, 0, result.length);
+        if ((all & TOP_BITS) != 0) {
+            foldBeyondAscii(text, from);
         }
     }
 
-    private static boolean mayChange(String letters) {
+    /** Decodes only the stretches that it has to, since most letters beyond ASCII have two bytes. */
+    private static void foldBeyondAscii(Encoder text, int from) {
+        byte[] bytes = Arrays.copyOfRange(text.array(), from, text.size());
+        text.truncate(from);
+        int copied = 0;
+        for (int at = 0; at < bytes.length; at++) {
+            if (bytes[at] >= 0) {
+                continue;
+            }
+            int end = at + 1;
+            byte[] folded;
+            if (bytes[at] >= (byte) 0xC2 && bytes[at] < (byte) 0xE0 && end < bytes.length && bytes[end] < (byte) 0xC0) {
+                folded = OF_TWO_BYTES[(bytes[at] & 0x1F) << 6 | (bytes[end++] & 0x3F)];
+            } else {
+                while (end < bytes.length && bytes[end] < 0) {
+                    end++;
+                }
+                folded = foldOrNull(new String(bytes, at, end - at, UTF_8));
+            }
+            if (folded != null) {
+                text.raw(bytes, copied, at - copied).raw(folded, 0, folded.length);
+                copied = end;
+            }
+            at = end - 1;
+        }
+        text.raw(bytes, copied, bytes.length - copied);
+    }
+
+    /** Null if nothing changes. */
+    private static byte @Nullable [] foldOrNull(String letters) {
         for (int at = 0; at < letters.length(); at++) {
-            if (letters.charAt(at) >= 0x80 && MAY_CHANGE.get(letters.charAt(at))) {
-                return true;
+            if (MAY_CHANGE.get(letters.charAt(at))) {
+                return letters.codePoints()
+                        .mapToObj(letter -> BEYOND_ASCII.getOrDefault(letter, Character.toString(letter)))
+                        .collect(Collectors.joining())
+                        .getBytes(UTF_8);
             }
         }
-        return false;
+        return null;
     }
 
     private static Map<Integer, String> load() {

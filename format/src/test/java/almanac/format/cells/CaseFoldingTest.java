@@ -18,6 +18,11 @@ class CaseFoldingTest {
         }
     }
 
+    @Test
+    void lettersOfEachLengthFoldSideBySide() {
+        assertThat(fold("ÄßẞK𐐀Ж字İ x Σς")).isEqualTo("ässssk𐐨ж字i\u0307 x σσ");
+    }
+
     private static String fold(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         Encoder out = new Encoder().raw(bytes, 0, bytes.length);
