@@ -7,11 +7,9 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.ClientOptionsBase;
 import io.vertx.core.net.NetServerOptions;
@@ -26,7 +24,6 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Whom a process trusts, and a node's certificate and key. They are read once, so new files take a restart. */
@@ -34,7 +31,7 @@ final class Tls {
     private final @Nullable PemKeyCertOptions identity;
     private final Buffer authorities;
     private @Nullable SslContext calling;
-    private @Nullable SSLSocketFactory sockets;
+    private @Nullable SslContext serving;
 
     private Tls(ClusterConfig cluster, @Nullable PemKeyCertOptions identity) {
         this.identity = identity;
@@ -58,7 +55,7 @@ final class Tls {
         Tls tls = new Tls(
                 cluster, new PemKeyCertOptions().setCertValue(certificate).setKeyValue(key));
         try {
-            tls.shakeHandsWithItself(self.host(), certificate, key);
+            tls.shakeHandsWithItself(self.host());
         } catch (SSLException | RuntimeException e) {
             throw new UnsafeNetworkException(("other nodes would not accept %s (%s). %s must be a current certificate"
                             + " for %s from an authority in %s, and %s its key, as unencrypted PKCS #8")
@@ -93,17 +90,16 @@ final class Tls {
         return caller;
     }
 
-    /** For blocking sockets, on either end. */
-    synchronized SSLSocketFactory sockets() throws SSLException {
-        if (sockets == null) {
+    /** The same for the side that was called. */
+    synchronized SslHandler serving() throws SSLException {
+        if (serving == null) {
             PemKeyCertOptions own = requireNonNull(identity);
-            SslContext context = SslContextBuilder.forServer(stream(own.getCertValue()), stream(own.getKeyValue()))
-                    .trustManager(stream(authorities))
-                    .sslProvider(SslProvider.JDK)
+            serving = SslContextBuilder.forServer(stream(own.getCertValue()), stream(own.getKeyValue()))
                     .build();
-            sockets = ((JdkSslContext) context).context().getSocketFactory();
         }
-        return sockets;
+        SslHandler server = serving.newHandler(ByteBufAllocator.DEFAULT);
+        server.setHandshakeTimeoutMillis(0);
+        return server;
     }
 
     private static void requirePlaintextAllowed(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {
@@ -121,11 +117,9 @@ final class Tls {
     }
 
     /** In memory. A node with a wrong certificate would otherwise start, and only seem to be down. */
-    private void shakeHandsWithItself(String host, Buffer certificate, Buffer key) throws SSLException {
-        SslContext serving =
-                SslContextBuilder.forServer(stream(certificate), stream(key)).build();
+    private void shakeHandsWithItself(String host) throws SSLException {
         SslHandler caller = calling(host, 0);
-        EmbeddedChannel server = new EmbeddedChannel(serving.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel server = new EmbeddedChannel(serving());
         EmbeddedChannel client = new EmbeddedChannel(caller);
         while (!client.outboundMessages().isEmpty()) {
             deliver(client, server);

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import almanac.server.net.SocketStreams;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -7,7 +8,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +22,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
-import org.apache.ratis.util.IOUtils;
 
 /**
  * One connection to a Raft port. The caller begins with its {@linkplain RaftGate token}. Then each of Ratis's messages travels as
@@ -32,7 +31,6 @@ final class RaftLink implements Closeable {
     /** How long a member may take over anything but a sync of entries. */
     static final int ANSWER_MILLIS = 3000;
 
-    private static final int GREETING_MILLIS = 60_000;
     private static final int TOKEN_BYTES = 16;
 
     /** Ratis limits only the entries, and not what frames each of them. */
@@ -51,21 +49,18 @@ final class RaftLink implements Closeable {
 
     private static final List<?> CLASSES = KINDS.stream().map(Message::getClass).toList();
 
-    private final Socket bare;
+    private final SocketStreams streams;
     private final DataInputStream in;
     private final DataOutputStream out;
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile long waitsSinceNanos;
 
-    /** Takes both sockets as {@link almanac.server.net.Sockets} has them. */
-    RaftLink(Socket bare, Socket secured) throws IOException {
-        this.bare = bare;
-        bare.setSoTimeout(ANSWER_MILLIS);
-        this.in = new DataInputStream(new BufferedInputStream(secured.getInputStream()));
-        this.out = new DataOutputStream(new BufferedOutputStream(secured.getOutputStream(), 64 << 10));
+    RaftLink(SocketStreams streams) {
+        this.streams = streams;
+        this.in = new DataInputStream(new BufferedInputStream(streams.in()));
+        this.out = new DataOutputStream(new BufferedOutputStream(streams.out(), 64 << 10));
     }
 
-    /** It also shakes hands, if there is TLS. */
     synchronized void greet(ByteString token) throws IOException {
         token.writeTo(out);
         out.flush();
@@ -73,10 +68,9 @@ final class RaftLink implements Closeable {
 
     /** After it, a member may be silent for as long as it likes. */
     ByteString receiveGreeting() throws IOException {
-        bare.setSoTimeout(GREETING_MILLIS);
         byte[] token = new byte[TOKEN_BYTES];
         in.readFully(token);
-        bare.setSoTimeout(0);
+        streams.socket().setSoTimeout(0);
         return ByteString.copyFrom(token);
     }
 
@@ -104,7 +98,7 @@ final class RaftLink implements Closeable {
     /** Throws {@link SocketTimeoutException} once answers have been due for so long, and none has come. */
     <A extends Message> A awaitAnswer(Class<A> kind, int patienceMillis) throws IOException {
         int number = awaitKind(patienceMillis);
-        bare.setSoTimeout(patienceMillis);
+        streams.socket().setSoTimeout(patienceMillis);
         Message answer = receiveRestOf(number);
         waitsSinceNanos = System.nanoTime();
         if (unanswered.decrementAndGet() < 0 || !kind.isInstance(answer)) {
@@ -121,7 +115,7 @@ final class RaftLink implements Closeable {
 
     private int awaitKind(int patienceMillis) throws IOException {
         for (long leftMillis = patienceMillis; ; ) {
-            bare.setSoTimeout((int) leftMillis);
+            streams.socket().setSoTimeout((int) leftMillis);
             try {
                 return in.readUnsignedByte();
             } catch (SocketTimeoutException e) {
@@ -146,6 +140,6 @@ final class RaftLink implements Closeable {
 
     @Override
     public void close() {
-        IOUtils.cleanup(null, bare);
+        streams.close();
     }
 }

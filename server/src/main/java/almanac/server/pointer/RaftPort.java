@@ -26,6 +26,7 @@ final class RaftPort implements Closeable {
     /** Beyond so many callers that have yet to show a token, the oldest is closed. */
     static final int MOST_STRANGERS = 64;
 
+    private static final int GREETING_MILLIS = 60_000;
     private static final Logger LOG = LoggerFactory.getLogger(RaftPort.class);
 
     private final Sockets sockets;
@@ -54,14 +55,14 @@ final class RaftPort implements Closeable {
     private void acceptAll() {
         while (!listener.isClosed()) {
             try {
-                Socket bare = listener.accept();
-                open.add(bare);
+                Socket socket = listener.accept();
+                open.add(socket);
                 synchronized (strangers) {
-                    if (strangers.add(bare) && strangers.size() > MOST_STRANGERS) {
+                    if (strangers.add(socket) && strangers.size() > MOST_STRANGERS) {
                         IOUtils.cleanup(LOG, strangers.removeFirst());
                     }
                 }
-                Thread.ofPlatform().name("raft-called").daemon().start(() -> serve(bare));
+                Thread.ofPlatform().name("raft-called").daemon().start(() -> serve(socket));
             } catch (IOException e) {
                 if (!listener.isClosed()) {
                     LOG.debug("the Raft port can't accept a connection now", e);
@@ -71,9 +72,11 @@ final class RaftPort implements Closeable {
         }
     }
 
-    private void serve(Socket bare) {
-        try (bare) {
-            RaftLink link = admit(bare);
+    private void serve(Socket socket) {
+        try (socket;
+                RaftLink link = new RaftLink(sockets.accept(socket, GREETING_MILLIS))) {
+            gate.check(link.receiveGreeting());
+            forgetStranger(socket);
             while (true) {
                 Message request = link.receive();
                 ratis.answer(gate.letIn(request)).whenComplete((reply, failure) -> {
@@ -85,19 +88,14 @@ final class RaftPort implements Closeable {
         } catch (IOException | RuntimeException e) {
             LOG.debug("a connection to the Raft port has ended", e);
         } finally {
-            open.remove(bare);
+            forgetStranger(socket);
+            open.remove(socket);
         }
     }
 
-    private RaftLink admit(Socket bare) throws IOException {
-        try {
-            RaftLink link = new RaftLink(bare, sockets.accept(bare));
-            gate.check(link.receiveGreeting());
-            return link;
-        } finally {
-            synchronized (strangers) {
-                strangers.remove(bare);
-            }
+    private void forgetStranger(Socket socket) {
+        synchronized (strangers) {
+            strangers.remove(socket);
         }
     }
 
@@ -117,7 +115,7 @@ final class RaftPort implements Closeable {
         try {
             accepting.join();
         } finally {
-            open.forEach(bare -> IOUtils.cleanup(LOG, bare));
+            open.forEach(socket -> IOUtils.cleanup(LOG, socket));
         }
     }
 }

@@ -6,8 +6,6 @@ import almanac.server.config.NodeConfig;
 import almanac.server.net.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -154,13 +152,13 @@ final class RaftTransport implements RaftServerRpc {
         String hostAndPort = peer.getAddress();
         int colon = hostAndPort.lastIndexOf(':');
         int port = Integer.parseInt(hostAndPort.substring(colon + 1));
-        Socket bare = new Socket(Proxy.NO_PROXY);
+        RaftLink link =
+                new RaftLink(factory.sockets().connect(hostAndPort.substring(0, colon), port, RaftLink.ANSWER_MILLIS));
         try {
-            RaftLink link = new RaftLink(bare, factory.sockets().connect(bare, hostAndPort.substring(0, colon), port));
             link.greet(factory.gate().group().toByteString());
             return link;
-        } catch (IOException | RuntimeException e) {
-            bare.close();
+        } catch (IOException e) {
+            link.close();
             throw e;
         }
     }

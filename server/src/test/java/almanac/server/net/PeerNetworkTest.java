@@ -22,8 +22,10 @@ import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -35,12 +37,16 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -292,6 +298,36 @@ class PeerNetworkTest {
                     .statusCode();
         } finally {
             client.close();
+        }
+    }
+
+    @Test
+    void aBlockingSocketCarriesBytesOnlyToAPeerWithTheRightNameAndAuthority() throws IOException {
+        PeerNetwork own = network(cluster("own", TLS, "127.0.0.1"));
+        PeerNetwork misnamed = network(cluster("own", TLS, "127.0.0.2", "127.0.0.1"));
+        PeerNetwork foreign = network(cluster("foreign", TLS, "127.0.0.1"));
+        byte[] sent = new byte[8 << 20];
+        new Random(1).nextBytes(sent);
+
+        assertThat(echo(own, own, sent)).isEqualTo(sent);
+        assertThatThrownBy(() -> echo(own, misnamed, sent)).isInstanceOf(SSLException.class);
+        assertThatThrownBy(() -> echo(own, foreign, sent)).isInstanceOf(SSLException.class);
+    }
+
+    /** One thread writes while another reads. */
+    private static byte[] echo(PeerNetwork caller, PeerNetwork called, byte[] bytes) throws IOException {
+        try (ExecutorService threads = Executors.newCachedThreadPool();
+                ServerSocket port = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            threads.submit(() -> {
+                try (Socket socket = port.accept();
+                        SocketStreams streams = called.sockets().accept(socket, 60_000)) {
+                    return streams.in().transferTo(streams.out());
+                }
+            });
+            try (SocketStreams streams = caller.sockets().connect("127.0.0.1", port.getLocalPort(), 60_000)) {
+                threads.submit(() -> new ByteArrayInputStream(bytes).transferTo(streams.out()));
+                return streams.in().readNBytes(bytes.length);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ import almanac.server.disk.ProofFolder;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
+import almanac.server.net.SocketStreams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
@@ -111,7 +112,7 @@ final class PointerGroup implements AutoCloseable {
     RaftLink linkTo(int member) throws IOException {
         Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), node(member).raftPort());
-        return new RaftLink(socket, socket);
+        return new RaftLink(SocketStreams.plain(socket));
     }
 
     PointerService service(int member) {
