@@ -7,6 +7,9 @@ import java.security.NoSuchAlgorithmException;
 
 /** The hash for secrets, and for text that a tenant could choose so as to collide. */
 public final class Sha256 {
+    /** Only ever copied, which spares a search of the providers and a reflective call. An edit takes four hashes. */
+    private static final MessageDigest EMPTY = find();
+
     private Sha256() {}
 
     public static byte[] of(String text) {
@@ -14,6 +17,14 @@ public final class Sha256 {
     }
 
     public static MessageDigest start() {
+        try {
+            return (MessageDigest) EMPTY.clone();
+        } catch (CloneNotSupportedException e) {
+            return find();
+        }
+    }
+
+    private static MessageDigest find() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -96,6 +96,11 @@ final class Backlog extends ChannelDuplexHandler {
         isHttp1 = true;
     }
 
+    /** Another thread may get a late answer. */
+    boolean isHttp1() {
+        return isHttp1;
+    }
+
     /** It is so before its requests hear of it. Any thread. */
     boolean isClosed() {
         return !channel.isOpen();

@@ -114,7 +114,7 @@ final class Http1Guard extends ChannelDuplexHandler {
         if (backlog.isStranger()) {
             return true;
         }
-        Http2ConnectionHandler http2 = pipeline.get(Http2ConnectionHandler.class);
+        Http2ConnectionHandler http2 = backlog.isHttp1() ? null : pipeline.get(Http2ConnectionHandler.class);
         return http2 == null ? unanswered == 0 : http2.connection().numActiveStreams() == 0;
     }
 
