@@ -1,6 +1,6 @@
 # A pack with no sound replica keeps erasures pending
 
-Names: damaged-pack-holds-up-erasures, full-4
+Names: damaged-pack-holds-up-erasures, full-4, damaged-pack-without-a-label
 State: fixed
 
 ## Who found it
@@ -42,3 +42,4 @@ One more object for each claim, of about 15 bytes for each commit, and one more 
 `TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged`, and in `ErasedBytesTest`, `soundPacksAreErasedBesideOneThatCannotBeRead` and `damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged`. All fail without the fix.
 
 On a cluster with one store node, a byte of one tenant's segment was changed. Another tenant's erasure then ended in 114 s, and the first one's in 120 s after its deletion.
+The case without a list of tables is an expected failure in `TrueStatusTest`.

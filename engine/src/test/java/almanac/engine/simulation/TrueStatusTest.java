@@ -10,6 +10,8 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.storage.ObjectNames;
+import almanac.reference.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The parts of a node's status on which scripts wait. */
@@ -54,12 +56,26 @@ class TrueStatusTest {
 
     @Test
     void erasureEndsThoughAnotherTablesOnlyPackIsDamaged() {
+        assertErasureEndsBesideADamagedPack(List.of());
+    }
+
+    @Test
+    @KnownBug("damaged-pack-without-a-label")
+    void erasureEndsThoughTheDamagedPacksCommitterStoppedBeforeItListedItsTables() {
+        assertErasureEndsBesideADamagedPack(List.of(Role.COMMIT));
+    }
+
+    private static void assertErasureEndsBesideADamagedPack(List<Role> restarted) {
         Scene.largeForADay(scene -> {
             scene.auditor.stop();
             TableName other = new TableName("other", "stock");
             scene.send(scene.upload(other, "", "id,a", "k,1"));
             scene.cluster.objects.rot(
                     scene.cluster.objects.names(ObjectNames.PACKS).getLast());
+            restarted.forEach(role -> scene.cluster.with(role).forEach(machine -> {
+                machine.crash();
+                machine.start();
+            }));
             scene.replace("", file(2, "1"));
             scene.delete("k0");
             scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
