@@ -31,6 +31,9 @@ copy types to 'duckdb-snappy.parquet';
 copy types to 'duckdb-v2-zstd.parquet' (compression zstd, parquet_version v2);
 copy types to 'duckdb-lz4.parquet' (compression lz4_raw);
 copy types to 'duckdb-brotli.parquet' (compression brotli);
+copy (select i id, case when i % 50 <> 7 then ('00000000-0000-0000-0000-' || lpad(i::text, 12, '0'))::uuid end u,
+  case when i % 3 <> 0 and i // 600 <> 1 then i / 4 end d, case when i % 2 = 0 then date '2020-01-01' + (i % 9)::int end t
+  from range(2000) r(i)) to 'duckdb-long-gaps.parquet' (compression zstd);
 copy (select 'a' as id, [1, 2] as tags) to 'nested.parquet';
 copy (select 'a' as id, '\\xff'::blob as picture) to 'binary.parquet';
 """)

@@ -62,6 +62,17 @@ public final class ChunkBuffer {
     /** Adds the rows whose bounds the caller has written. Nothing is copied, so all of the chunk's rows must be in that text. */
     public void addInPlace(byte[] wholeText, int moreRows, int fieldsOfARow) {
         lent = wholeText;
+        addReserved(0, moreRows, fieldsOfARow);
+    }
+
+    /** The array of text, with room after {@link #textBytes} for so many more. */
+    public byte[] reserveText(int moreBytes) {
+        return text.reach(text.size + moreBytes + Chunk.SLACK_BYTES);
+    }
+
+    /** Adds the rows whose text and bounds the caller has written where it had reserved them. */
+    public void addReserved(int moreBytes, int moreRows, int fieldsOfARow) {
+        text.size += moreBytes;
         fields = fieldsOfARow;
         rows += moreRows;
         boundsEnd += 2 * moreRows * fields;

@@ -240,9 +240,12 @@ final class RecordScanner {
         }
     }
 
-    /** The decoder is quick only up to the first byte that isn't ASCII, so it gets short stretches from each such byte on. */
     static int firstInvalidByte(byte[] text, int end) {
-        int at = 0;
+        return firstInvalidByte(text, 0, end);
+    }
+
+    /** The decoder is quick only up to the first byte that isn't ASCII, so it gets short stretches from each such byte on. */
+    static int firstInvalidByte(byte[] text, int at, int end) {
         while (at + ASCII_STEP_BYTES <= end && Words.isAscii(text, at, at + ASCII_STEP_BYTES)) {
             at += ASCII_STEP_BYTES;
         }

@@ -11,8 +11,6 @@ import java.util.Arrays;
 
 /** Gathers the text of one row's values, for files that don't hold it in place. Methods throw {@link CsvFault} for line 0. */
 public final class RowText {
-    private static final int LONGEST_NUMBER_BYTES = 20;
-
     /** A value up to this length is copied as two words. */
     private static final int SHORT_BYTES = 2 * Long.BYTES;
 
@@ -55,7 +53,7 @@ public final class RowText {
         valueStart = size;
     }
 
-    public void append(ByteBuffer bytes) {
+    private void append(ByteBuffer bytes) {
         int length = bytes.remaining();
         reserve(length);
         bytes.get(bytes.position(), text, size, length);
@@ -100,13 +98,6 @@ public final class RowText {
         }
     }
 
-    /** Appends a word's first bytes. */
-    public void appendAscii(long word, int length) {
-        reserve(length);
-        Words.set(text, size, word);
-        size += length;
-    }
-
     /** Checks the whole row, which may then be written. */
     public void finish() {
         emptyUpTo(starts.length);
@@ -122,6 +113,14 @@ public final class RowText {
     /** Returns about the bytes of its record. */
     public int addTo(ChunkBuffer rows) {
         return writer.add(text, 0, size, rows);
+    }
+
+    public static CsvFault tooLong() {
+        return new CsvFault(0, "the row is over the limit of " + Limits.ROW_BYTES + " bytes. Shorten it.");
+    }
+
+    public static boolean isUtf8(byte[] text, int from, int to) {
+        return Words.isAscii(text, from, to) || RecordScanner.firstInvalidByte(text, from, to) == to;
     }
 
     private void emptyUpTo(int column) {
@@ -151,8 +150,8 @@ public final class RowText {
     }
 
     private void reserve(int bytes) {
-        if (bytes > Limits.ROW_BYTES + LONGEST_NUMBER_BYTES - size) {
-            throw new CsvFault(0, "the row is over the limit of " + Limits.ROW_BYTES + " bytes. Shorten it.");
+        if (bytes > Limits.ROW_BYTES - size) {
+            throw tooLong();
         }
         if (size + bytes + SHORT_BYTES > text.length) {
             text = Arrays.copyOf(text, 2 * (size + bytes));

@@ -11,10 +11,17 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** One column of a file: how the library is to decode it, and how its values become text. */
-public record Column(String name, ColumnDescriptor descriptor, ValueText text) {
+record Column(String name, ColumnDescriptor descriptor, ValueText text) {
     boolean isString() {
         return text.equals(ValueTexts.AS_IT_IS)
                 && descriptor.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
+    }
+
+    boolean isNumber() {
+        return switch (descriptor.getPrimitiveType().getPrimitiveTypeName()) {
+            case INT32, INT64, FLOAT, DOUBLE -> true;
+            default -> false;
+        };
     }
 
     static Column of(SchemaElement field) {

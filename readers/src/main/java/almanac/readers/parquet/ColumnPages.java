@@ -1,16 +1,14 @@
 package almanac.readers.parquet;
 
-import almanac.readers.csv.RowText;
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.core.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.ByteBufferInputStream;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.ValuesType;
-import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
@@ -19,15 +17,19 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the values of one column of a row group, with one page in memory besides the dictionary. One thread at a time. */
+/** Reads the values of one column of a row group in batches, with one page in memory besides the dictionary. One thread at a time. */
 final class ColumnPages {
     /** A header holds its page's least and greatest value. */
     private static final int MAX_HEADER_BYTES = 4 << 20;
 
-    /** The library makes an object of each string in a dictionary. */
+    static final int BATCH_ROWS = 256;
+
+    /** Of the text that is spelled for one batch, but for its last value. */
+    private static final int BATCH_BYTES = 8 << 10;
+
+    /** Its bounds, and about the text of a time or a number. */
     private static final int DICTIONARY_ENTRY_BYTES = 56;
 
     /**
@@ -37,24 +39,39 @@ final class ColumnPages {
      */
     record Sizes(long heldBytes, long packedBytes, long plainBytes) {}
 
-    /** Those of one page. */
+    /** Those of one page that aren't null. */
     private interface Values {
-        void appendNext(RowText row);
+        /** Makes the batch of the next ones: at least one, and at most so many. */
+        void read(int wanted);
     }
 
-    private record StringDictionary(PlainStrings page, int[] starts) {}
+    /** The values from {@link #next} on are still to be taken. A null is empty. */
+    final Texts batch;
+
+    int next;
 
     private final Column column;
     private final CompressionCodec codec;
     private final FileRange pages;
-    private @Nullable Dictionary dictionary;
-    private @Nullable StringDictionary strings;
+    private final Spelling spelling = new Spelling();
+    private Texts dictionary = new Texts(0);
     private @Nullable RunLengthBitPackingHybridDecoder levels;
     private @Nullable Values values;
     private int leftInPage;
 
-    ColumnPages(Spool file, Column column, Footer.Chunk chunk) {
+    /** Between two offsets, the levels that have been read and are in no batch yet. */
+    private final byte[] present;
+
+    private int presentFrom;
+    private int presentTo;
+
+    /** Of the value after the batch. */
+    private @Nullable RuntimeException flaw;
+
+    ColumnPages(Spool file, Column column, Footer.Chunk chunk, long rows) {
         this.column = column;
+        present = new byte[(int) Math.min(rows, BATCH_ROWS)];
+        batch = new Texts(present.length);
         codec = chunk.codec();
         pages = new FileRange(file, chunk.start(), chunk.end());
     }
@@ -83,26 +100,62 @@ final class ColumnPages {
             plainBytes += size;
             pages.pass(header.getCompressed_page_size());
         }
-        return new Sizes(dictionaryBytes + pageBytes, packedBytes, plainBytes);
+        long batchBytes = Math.min(pageBytes, Limits.ROW_BYTES) + 2 * BATCH_BYTES;
+        return new Sizes(dictionaryBytes + pageBytes + batchBytes, packedBytes, plainBytes);
     }
 
-    /** Appends nothing for a null. */
-    void appendNext(RowText row) throws IOException {
-        while (leftInPage == 0) {
-            readPage();
-        }
-        leftInPage--;
-        if (levels == null || levels.readInt() != 0) {
-            if (values == null) {
-                throw new IOException("a page lacks its values");
+    /** Reads the next batch if this one is used up. It throws only for a flaw in the next value. */
+    void fill() throws IOException {
+        while (next == batch.count) {
+            if (flaw != null) {
+                throw flaw;
             }
-            values.appendNext(row);
+            while (leftInPage == 0) {
+                readPage();
+            }
+            readBatch();
         }
+    }
+
+    private void readBatch() throws IOException {
+        int rows = Math.min(leftInPage, present.length);
+        int wanted = levels == null ? rows : readLevels(levels, rows);
+        next = 0;
+        batch.count = 0;
+        try {
+            if (wanted > 0) {
+                requireNonNull(values, "a page lacks its values").read(wanted);
+            }
+        } catch (RuntimeException e) {
+            flaw = e;
+        }
+        if (levels != null) {
+            batch.spread(present, presentFrom, presentTo);
+            presentFrom += batch.count;
+        }
+        leftInPage -= batch.count;
+    }
+
+    /** Reads so many, unless some are left over. Returns how many of their rows have a value. */
+    private int readLevels(RunLengthBitPackingHybridDecoder from, int rows) throws IOException {
+        if (presentFrom == presentTo) {
+            for (int row = 0; row < rows; row++) {
+                present[row] = (byte) Math.min(1, from.readInt());
+            }
+            presentFrom = 0;
+            presentTo = rows;
+        }
+        int count = 0;
+        for (int row = presentFrom; row < presentTo; row++) {
+            count += present[row];
+        }
+        return count;
     }
 
     private void readPage() throws IOException {
         levels = null;
         values = null;
+        batch.bytes = new byte[0];
         PageHeader header = nextHeader(pages);
         if (header.getType() == PageType.INDEX_PAGE) {
             pages.pass(header.getCompressed_page_size());
@@ -111,34 +164,29 @@ final class ColumnPages {
         ByteBuffer page = ByteBuffer.wrap(unpack(header)).order(ByteOrder.LITTLE_ENDIAN);
         int count = valuesIn(header);
         if (header.getType() == PageType.DICTIONARY_PAGE) {
+            if (count > (long) Byte.SIZE * page.remaining()) {
+                throw new IOException("a dictionary lacks its values");
+            }
+            dictionary = new Texts(count);
             if (column.isString()) {
-                PlainStrings entries = new PlainStrings(page);
-                strings = new StringDictionary(
-                        entries, IntStream.generate(entries::next).limit(count).toArray());
+                dictionary.readStrings(page, count);
             } else {
-                dictionary = dictionaryOf(page.array(), count);
+                dictionary.spell(
+                        readerOf(Encoding.PLAIN, page, count), column.text(), new Spelling(), count, Integer.MAX_VALUE);
             }
             return;
         }
         int levelBytes = levelBytes(header, page);
-        int present = count;
+        int filled = count;
         if (column.mayBeNull()) {
             ByteBuffer runs = page.slice(page.position(), levelBytes);
             StatedSizes.checkRuns(runs, 1, count);
-            present = StatedSizes.countPresent(runs, count);
-            levels = new RunLengthBitPackingHybridDecoder(1, ByteBufferInputStream.wrap(runs));
+            filled = StatedSizes.countPresent(runs, count);
+            levels = filled == count ? null : new RunLengthBitPackingHybridDecoder(1, ByteBufferInputStream.wrap(runs));
         }
         ByteBuffer rest = page.position(page.position() + levelBytes).slice();
-        values = present > 0 && rest.hasRemaining() ? valuesOf(encodingOf(header), rest, count, present) : null;
+        values = filled > 0 && rest.hasRemaining() ? valuesOf(encodingOf(header), rest, count, filled) : null;
         leftInPage = count;
-    }
-
-    private Dictionary dictionaryOf(byte[] page, int count) throws IOException {
-        if (column.descriptor().getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BOOLEAN) {
-            return new BooleanDictionary(page, count);
-        }
-        DictionaryPage entries = new DictionaryPage(BytesInput.from(page), count, decoder(Encoding.PLAIN));
-        return entries.getEncoding().initDictionary(column.descriptor(), entries);
     }
 
     /** Moves to where the levels start, which say what is null. */
@@ -153,27 +201,26 @@ final class ColumnPages {
         return column.mayBeNull() ? page.getInt() : 0;
     }
 
-    private Values valuesOf(Encoding encoding, ByteBuffer bytes, int count, int present) throws IOException {
-        StatedSizes.checkValues(encoding, bytes, count, present);
+    private Values valuesOf(Encoding encoding, ByteBuffer bytes, int count, int filled) throws IOException {
+        StatedSizes.checkValues(encoding, bytes, count, filled);
         if (column.isString() && encoding == Encoding.PLAIN) {
-            PlainStrings page = new PlainStrings(bytes);
-            return row -> page.appendTo(row, page.next());
+            return wanted -> batch.readStrings(bytes, wanted);
         }
-        ValuesReader reader = decoder(encoding).usesDictionary()
-                ? dictionaryReader()
-                : decoder(encoding).getValuesReader(column.descriptor(), ValuesType.VALUES);
-        reader.initFromPage(count, ByteBufferInputStream.wrap(bytes));
-        if (decoder(encoding).usesDictionary()
-                && strings instanceof StringDictionary(PlainStrings page, int[] starts)) {
-            return row -> page.appendTo(row, starts[reader.readValueDictionaryId()]);
-        }
-        return row -> column.text().append(reader, row);
+        ValuesReader reader = readerOf(encoding, bytes, count);
+        return decoder(encoding).usesDictionary()
+                ? wanted -> batch.lookUp(reader, dictionary, wanted)
+                : wanted -> batch.spell(reader, column.text(), spelling, wanted, BATCH_BYTES);
     }
 
-    private ValuesReader dictionaryReader() {
-        return dictionary instanceof BooleanDictionary booleans
-                ? booleans.reader()
-                : new DictionaryValuesReader(dictionary);
+    private ValuesReader readerOf(Encoding encoding, ByteBuffer bytes, int count) throws IOException {
+        if (column.isNumber() && encoding == Encoding.PLAIN) {
+            return new PlainNumbers(bytes);
+        }
+        ValuesReader reader = decoder(encoding).usesDictionary()
+                ? new DictionaryValuesReader(null)
+                : decoder(encoding).getValuesReader(column.descriptor(), ValuesType.VALUES);
+        reader.initFromPage(count, ByteBufferInputStream.wrap(bytes));
+        return reader;
     }
 
     private byte[] unpack(PageHeader header) throws IOException {

@@ -8,6 +8,7 @@ import almanac.readers.csv.RowSource;
 import almanac.readers.csv.RowText;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one row group, a chunk at a time. One thread at a time. */
 public final class GroupRows implements RowSource {
@@ -17,6 +18,7 @@ public final class GroupRows implements RowSource {
     private final List<String> names;
     private final ColumnPages[] columns;
     private final RowText row;
+    private final @Nullable PlainRows plainRows;
     private final long pageBytes;
     private final long likelyBytes;
     private long left;
@@ -40,8 +42,9 @@ public final class GroupRows implements RowSource {
             held += sizes.heldBytes();
             packed = Math.max(packed, sizes.packedBytes());
             plain += sizes.plainBytes();
-            columns[column] = new ColumnPages(file, footer.columns().get(column), chunk);
+            columns[column] = new ColumnPages(file, footer.columns().get(column), chunk, left);
         }
+        plainRows = places.kind() == null ? new PlainRows(places, columns) : null;
         pageBytes = held + packed;
         likelyBytes = plain + VALUE_BYTES * left * columns.length;
     }
@@ -80,7 +83,9 @@ public final class GroupRows implements RowSource {
         int column = 0;
         try {
             for (; column < columns.length; column++) {
-                columns[column].appendNext(row);
+                ColumnPages values = columns[column];
+                values.fill();
+                row.append(values.batch.bytes, values.batch.starts[values.next], values.batch.lengths[values.next++]);
                 row.endValue(column);
             }
             row.finish();
@@ -113,5 +118,15 @@ public final class GroupRows implements RowSource {
     @Override
     public void addTo(ChunkBuffer rows) {
         chunkBytes += row.addTo(rows);
+    }
+
+    @Override
+    public void addPlain(ChunkBuffer rows) {
+        if (plainRows != null) {
+            int before = rows.rows();
+            chunkBytes += plainRows.add(rows, mostChunkBytes - chunkBytes);
+            rowsInChunk += rows.rows() - before;
+            left -= rows.rows() - before;
+        }
     }
 }

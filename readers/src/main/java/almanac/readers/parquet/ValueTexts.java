@@ -1,6 +1,5 @@
 package almanac.readers.parquet;
 
-import almanac.readers.csv.RowText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** How each type becomes text: as DuckDB casts it, so that a table is the same whether it came as Parquet or as CSV. */
 final class ValueTexts {
     static final ValueText AS_IT_IS =
-            (values, row) -> row.append(values.readBytes().toByteBuffer());
+            (values, out) -> out.append(values.readBytes().toByteBuffer());
 
     private static final long MILLIS = 1000;
     private static final long MICROS = 1_000_000;
@@ -54,12 +53,12 @@ final class ValueTexts {
                         perSecond(logical.getTIMESTAMP().getUnit()),
                         logical.getTIMESTAMP().isIsAdjustedToUTC());
             case UUID ->
-                (values, row) -> {
+                (values, out) -> {
                     ByteBuffer bytes = values.readBytes().toByteBuffer().order(ByteOrder.BIG_ENDIAN);
-                    row.append(new UUID(bytes.getLong(), bytes.getLong()).toString());
+                    out.append(new UUID(bytes.getLong(), bytes.getLong()).toString());
                 };
             case FLOAT16 ->
-                (values, row) -> row.append(real(Float.toString(Float.float16ToFloat(values.readBytes()
+                (values, out) -> out.append(real(Float.toString(Float.float16ToFloat(values.readBytes()
                         .toByteBuffer()
                         .order(ByteOrder.LITTLE_ENDIAN)
                         .getShort()))));
@@ -86,28 +85,28 @@ final class ValueTexts {
     private static ValueText ofPhysical(SchemaElement field) {
         return switch (field.getType()) {
             case BOOLEAN ->
-                (values, row) -> {
+                (values, out) -> {
                     boolean value = values.readBoolean();
-                    row.appendAscii(value ? TRUE : FALSE, value ? 4 : 5);
+                    out.appendAscii(value ? TRUE : FALSE, value ? 4 : 5);
                 };
-            case INT32 -> (values, row) -> Digits.whole(row, values.readInteger());
-            case INT64 -> (values, row) -> Digits.whole(row, values.readLong());
-            case FLOAT -> (values, row) -> row.append(real(Float.toString(values.readFloat())));
-            case DOUBLE -> (values, row) -> appendDouble(row, values.readDouble());
+            case INT32 -> (values, out) -> Digits.whole(out, values.readInteger());
+            case INT64 -> (values, out) -> Digits.whole(out, values.readLong());
+            case FLOAT -> (values, out) -> out.append(real(Float.toString(values.readFloat())));
+            case DOUBLE -> (values, out) -> appendDouble(out, values.readDouble());
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> AS_IT_IS;
             case INT96 ->
-                (values, row) -> {
+                (values, out) -> {
                     ByteBuffer bytes = values.readBytes().toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
                     long nanos = bytes.getLong();
-                    moment(row, bytes.getInt() - JULIAN_DAY_OF_EPOCH, nanos, NANOS, false);
+                    moment(out, bytes.getInt() - JULIAN_DAY_OF_EPOCH, nanos, NANOS, false);
                 };
         };
     }
 
     private static ValueText unsigned(SchemaElement field) {
         return field.getType() == Type.INT32
-                ? (values, row) -> Digits.whole(row, Integer.toUnsignedLong(values.readInteger()))
-                : (values, row) -> row.append(Long.toUnsignedString(values.readLong()));
+                ? (values, out) -> Digits.whole(out, Integer.toUnsignedLong(values.readInteger()))
+                : (values, out) -> out.append(Long.toUnsignedString(values.readLong()));
     }
 
     private static @Nullable ValueText decimal(SchemaElement field, int scale) {
@@ -116,39 +115,39 @@ final class ValueTexts {
         }
         if (field.getType() == Type.INT32 || field.getType() == Type.INT64) {
             ToLongFunction<ValuesReader> unscaled = whole(field);
-            return (values, row) -> appendDecimal(row, unscaled.applyAsLong(values), scale);
+            return (values, out) -> appendDecimal(out, unscaled.applyAsLong(values), scale);
         }
-        return (values, row) -> {
+        return (values, out) -> {
             byte[] bytes = values.readBytes().getBytes();
             if (bytes.length > MAX_DECIMAL_BYTES) {
                 throw FileRange.damaged("a decimal has over " + MAX_DECIMAL_BYTES + " bytes");
             }
             BigInteger unscaled = new BigInteger(bytes);
             if (unscaled.bitLength() < Long.SIZE) {
-                appendDecimal(row, unscaled.longValue(), scale);
+                appendDecimal(out, unscaled.longValue(), scale);
             } else {
-                row.append(new BigDecimal(unscaled, scale).toPlainString());
+                out.append(new BigDecimal(unscaled, scale).toPlainString());
             }
         };
     }
 
-    static void appendDecimal(RowText row, long unscaled, int scale) {
+    static void appendDecimal(Spelling out, long unscaled, int scale) {
         if (scale <= Digits.MAX_SCALE && unscaled != Long.MIN_VALUE) {
-            Digits.decimal(row, unscaled, scale);
+            Digits.decimal(out, unscaled, scale);
         } else {
-            row.append(BigDecimal.valueOf(unscaled, scale).toPlainString());
+            out.append(BigDecimal.valueOf(unscaled, scale).toPlainString());
         }
     }
 
     /** No two numbers of up to 15 digits are the same double, so one that gives the value is its shortest form. */
-    static void appendDouble(RowText row, double value) {
+    static void appendDouble(Spelling out, double value) {
         double micros = Math.rint(value * MICROS);
         if (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e9 && micros / MICROS == value) {
-            long size = Digits.afterSign(row, (long) micros);
-            Digits.padded(row, size / MICROS, 1);
-            Digits.fraction(row, (int) (size % MICROS), 6);
+            long size = Digits.afterSign(out, (long) micros);
+            Digits.padded(out, size / MICROS, 1);
+            Digits.fraction(out, (int) (size % MICROS * MILLIS));
         } else {
-            row.append(real(Double.toString(value)));
+            out.append(real(Double.toString(value)));
         }
     }
 
@@ -172,59 +171,59 @@ final class ValueTexts {
         return digits + (exponent < 0 ? "e-" : "e+") + (Math.abs(exponent) < 10 ? "0" : "") + Math.abs(exponent);
     }
 
-    private static void date(ValuesReader values, RowText row) {
+    private static void date(ValuesReader values, Spelling out) {
         int day = values.readInteger();
         if (Math.abs(day) == Integer.MAX_VALUE) {
-            row.append(infinity(day));
+            out.append(infinity(day));
         } else {
-            day(row, day);
+            day(out, day);
         }
     }
 
     private static ValueText time(SchemaElement field, long perSecond, boolean isUtc) {
         ToLongFunction<ValuesReader> ticks = whole(field);
-        return (values, row) -> clock(row, ticks.applyAsLong(values), perSecond, isUtc);
+        return (values, out) -> clock(out, ticks.applyAsLong(values), perSecond, isUtc);
     }
 
     private static ValueText timestamp(long perSecond, boolean isUtc) {
         long perDay = DAY_SECONDS * perSecond;
-        return (values, row) -> {
+        return (values, out) -> {
             long ticks = values.readLong();
             if (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) {
-                row.append(infinity(ticks));
+                out.append(infinity(ticks));
             } else {
-                moment(row, Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay), perSecond, isUtc);
+                moment(out, Math.floorDiv(ticks, perDay), Math.floorMod(ticks, perDay), perSecond, isUtc);
             }
         };
     }
 
-    static void moment(RowText row, long day, long ticks, long perSecond, boolean isUtc) {
-        day(row, day);
-        row.appendAscii(' ', 1);
-        clock(row, ticks, perSecond, isUtc);
+    static void moment(Spelling out, long day, long ticks, long perSecond, boolean isUtc) {
+        day(out, day);
+        out.appendAscii(' ', 1);
+        clock(out, ticks, perSecond, isUtc);
     }
 
-    private static void day(RowText row, long epochDay) {
+    private static void day(Spelling out, long epochDay) {
         LocalDate date = LocalDate.ofEpochDay(epochDay);
-        Digits.padded(row, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
-        Digits.after('-', row, date.getMonthValue(), 2);
-        Digits.after('-', row, date.getDayOfMonth(), 2);
+        Digits.padded(out, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4);
+        Digits.after('-', out, date.getMonthValue(), 2);
+        Digits.after('-', out, date.getDayOfMonth(), 2);
         if (date.getYear() <= 0) {
-            row.append(" (BC)");
+            out.append(" (BC)");
         }
     }
 
-    static void clock(RowText row, long ticks, long perSecond, boolean isUtc) {
-        var _ = Digits.afterSign(row, ticks);
+    static void clock(Spelling out, long ticks, long perSecond, boolean isUtc) {
+        var _ = Digits.afterSign(out, ticks);
         long seconds = Math.abs(ticks / perSecond);
-        Digits.padded(row, seconds / 3600, 2);
-        Digits.after(':', row, seconds / 60 % 60, 2);
-        Digits.after(':', row, seconds % 60, 2);
+        Digits.padded(out, seconds / 3600, 2);
+        Digits.after(':', out, seconds / 60 % 60, 2);
+        Digits.after(':', out, seconds % 60, 2);
         if (ticks % perSecond != 0) {
-            Digits.fraction(row, (int) (Math.abs(ticks % perSecond) * (NANOS / perSecond)), 9);
+            Digits.fraction(out, (int) (Math.abs(ticks % perSecond) * (NANOS / perSecond)));
         }
         if (isUtc) {
-            Digits.after('+', row, 0, 2);
+            Digits.after('+', out, 0, 2);
         }
     }
 

@@ -3,9 +3,6 @@ package almanac.readers.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.format.codec.ChunkBuffer;
-import almanac.readers.csv.Places;
-import almanac.readers.csv.RowText;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -47,13 +44,9 @@ class ValueTextsTest {
         }
     }
 
-    private static String text(Consumer<RowText> value) {
-        RowText row = new RowText(new Places(List.of("k"), new int[] {0}, new int[0], null, false));
-        value.accept(row);
-        row.endValue(0);
-        row.finish();
-        ChunkBuffer rows = new ChunkBuffer();
-        row.addTo(rows);
-        return new String(rows.chunk().field(0, 0), UTF_8);
+    private static String text(Consumer<Spelling> value) {
+        Spelling spelling = new Spelling();
+        value.accept(spelling);
+        return new String(spelling.text.bytes, 0, spelling.text.size, UTF_8);
     }
 }

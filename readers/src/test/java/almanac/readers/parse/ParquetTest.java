@@ -1,11 +1,13 @@
 package almanac.readers.parse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
+import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.Cells;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
@@ -127,6 +130,45 @@ class ParquetTest {
                 .toList();
 
         assertThat(Uploads.refusal(() -> parse(export(rows, 50_000)))).hasMessageContaining("Row 299999: the key");
+    }
+
+    @Test
+    void nullsKeepTheirRowsThroughoutALongPage() throws IOException {
+        assertThat(parse(file("duckdb-long-gaps.parquet")).rows())
+                .isEqualTo(IntStream.range(0, 2000)
+                        .mapToObj(row -> List.of(
+                                "" + row,
+                                row % 50 == 7 ? "" : "00000000-0000-0000-0000-%012d".formatted(row),
+                                row % 3 == 0 || row / 600 == 1 ? "" : "" + row / 4.0,
+                                row % 2 == 1 ? "" : "2020-01-0" + (1 + row % 9)))
+                        .toList());
+    }
+
+    @Test
+    void halvesOfACharacterInTwoRowsAreNoText() {
+        Schema schema = new Schema(List.of("id"), 0);
+        List<byte[]> keys = Stream.of("a", "b", "c\u00c3", "\u00a9d", "e")
+                .map(key -> key.getBytes(ISO_8859_1))
+                .toList();
+        ParquetExport export = new ParquetExport(schema, 1);
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.writeBytes(ParquetExport.start());
+        file.writeBytes(export.add(ParquetExport.pages(schema, keys, Collections.nCopies(5, new byte[0]))));
+        file.writeBytes(export.end());
+
+        assertThat(Uploads.refusal(() -> parse(file.toByteArray()))).hasMessageContaining("Row 3: column \"id\"");
+    }
+
+    @Test
+    void limitsHoldInTheMiddleOfAPage() {
+        List<String> small = List.of("k", "v");
+        List<String> longKey = List.of("k".repeat(Limits.KEY_BYTES + 1), "v");
+        List<String> longRow = List.of("k", "v".repeat(Limits.ROW_BYTES));
+
+        assertThat(Uploads.refusal(() -> parse(export(List.of(small, small, longKey, small), 4))))
+                .hasMessageContaining("Row 3: the key is over");
+        assertThat(Uploads.refusal(() -> parse(export(List.of(small, small, longRow, small), 4))))
+                .hasMessageContaining("Row 3: the row is over");
     }
 
     @Test
