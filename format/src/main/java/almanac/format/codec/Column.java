@@ -18,7 +18,7 @@ record Column(Form form, Symbols symbols) {
         int number = Words.number(row, at);
         int from = at + Encoder.numberBytes(number);
         int length = number >>> 1;
-        byte[] bytes = out.reach(out.size + MAX_LENGTH_BYTES + length + room);
+        byte[] bytes = out.reach(out.size + MAX_LENGTH_BYTES + length + Math.max(room, Symbols.OVERRUN_BYTES));
         int start = Encoder.putNumber(bytes, out.size, length);
         out.size = start + length;
         if ((number & 1) != 0) {

@@ -20,6 +20,9 @@ final class Symbols {
     /** UTF-8 never has this byte. No symbol does either, so none reaches from a cell that it follows into the next. */
     static final byte SEPARATOR = -1;
 
+    /** Unpacking writes so far beyond its end, if the array has room. */
+    static final int OVERRUN_BYTES = Long.BYTES * Long.BYTES;
+
     private static final int SLOT_BITS = 12;
     private static final int PAIRS = 1 << 16;
 
@@ -30,6 +33,9 @@ final class Symbols {
         }
     }
 
+    private final int count;
+
+    // Filled up to a power of two, so that a mask can stand in for the check of a code's bounds.
     private final long[] words;
     private final byte[] lengths;
 
@@ -38,16 +44,17 @@ final class Symbols {
 
     /** They pack best with the longest first. */
     Symbols(List<Symbol> symbols) {
-        words = new long[symbols.size()];
-        lengths = new byte[symbols.size()];
-        for (int code = 0; code < words.length; code++) {
+        count = symbols.size();
+        words = new long[1 << Words.width(count)];
+        lengths = new byte[words.length];
+        for (int code = 0; code < count; code++) {
             words[code] = symbols.get(code).word();
             lengths[code] = (byte) symbols.get(code).length();
         }
     }
 
     boolean isEmpty() {
-        return words.length == 0;
+        return count == 0;
     }
 
     Symbol symbol(int code) {
@@ -63,26 +70,43 @@ final class Symbols {
         return made;
     }
 
-    /** Fills {@code out} between two offsets, and returns the end of the codes that it took. */
+    /** Fills {@code out} between two offsets, and returns the end of the codes that it took. It takes eight at a time, since the end of a shorter loop can't be predicted. */
     int unpack(byte[] codes, int from, byte[] out, int at, int end) {
         long[] words = this.words;
         byte[] lengths = this.lengths;
         while (at < end) {
-            int code = codes[from++] & 0xff;
-            if (code == ESCAPE) {
-                out[at++] = codes[from++];
-            } else {
+            long eight =
+                    from <= codes.length - Long.BYTES && at <= out.length - OVERRUN_BYTES ? Words.get(codes, from) : -1;
+            if (escapesIn(eight) == 0) {
+                for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+                    int code = (int) (eight >>> shift);
+                    from -= (at - end) >> 31;
+                    Words.set(out, at, words[code & (words.length - 1)]);
+                    at += lengths[code & (lengths.length - 1)];
+                }
+                continue;
+            }
+            int code;
+            while (at < end && (code = codes[from++] & 0xff) != ESCAPE) {
                 Words.set(out, at, words[code]);
                 at += lengths[code];
+            }
+            if (at < end) {
+                out[at++] = codes[from++];
             }
         }
         return from;
     }
 
+    /** Sets the top bit of the first escape among eight codes, and of none before it. */
+    static long escapesIn(long codes) {
+        return (~codes - Words.ONES) & codes & Words.ONES << 7;
+    }
+
     void encode(Encoder out) {
-        out.number(words.length);
+        out.number(count);
         byte[] bytes = new byte[Long.BYTES];
-        for (int code = 0; code < words.length; code++) {
+        for (int code = 0; code < count; code++) {
             Words.set(bytes, 0, words[code]);
             out.number(lengths[code]).raw(bytes, 0, lengths[code]);
         }
@@ -121,7 +145,7 @@ final class Symbols {
         private Matcher(Symbols symbols) {
             Arrays.fill(pairs, (byte) ESCAPE);
             Arrays.fill(table, ESCAPE << 4 | 1);
-            for (int code = symbols.words.length - 1; code >= 0; code--) {
+            for (int code = symbols.count - 1; code >= 0; code--) {
                 Symbol symbol = symbols.symbol(code);
                 int match = code << 4 | symbol.length();
                 table[SLOTS + code] = match;

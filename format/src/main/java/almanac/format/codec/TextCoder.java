@@ -136,7 +136,7 @@ final class TextCoder {
         while (entry < end) {
             long word = Words.get(all, entry);
             Words.set(out, to, word);
-            long escapes = (~word - Words.ONES) & word & Words.ONES << 7;
+            long escapes = Symbols.escapesIn(word);
             if (escapes == 0) {
                 entry += Long.BYTES;
                 to += Long.BYTES;
