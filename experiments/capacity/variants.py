@@ -4,7 +4,8 @@
 usage: trace.py … | variants.py VARIANT…
 
 A variant is some of these letters: l, the event loops get turns of 100 µs; b, the node's bulk threads get 3 ms; i, they get
-SCHED_IDLE; s, the generator's senders get 100 µs. Any other letter changes nothing.
+SCHED_IDLE; s, the generator's senders get 100 µs. p, the node, the generator's senders and
+all the rest get cores of their own, of 32; e, so do the node's event loops. Any other letter changes nothing.
 """
 import ctypes
 import os
@@ -26,16 +27,32 @@ def schedule(pid, names, micros, policy=os.SCHED_OTHER):
             pass
 
 
+def confine(pid, names, cores):
+    for task in pathlib.Path(f"/proc/{pid}").glob("task/*"):
+        try:
+            if (task / "comm").read_text().startswith(names):
+                os.sched_setaffinity(int(task.name), set(cores) & os.sched_getaffinity(0))
+        except OSError:
+            pass
+
+
 variants, variant = iter(sys.argv[1:]), ""
 for line in sys.stdin:
     print(variant if " hot p50 " in line else "", line, end="", flush=True)
     if line.startswith("cluster"):
         folder = line.split()[-1]
     if line.startswith("warm_up "):
-        node = int(subprocess.check_output(["pgrep", "-f", f"{folder}/cluster.json serve-1"]))
+        node = int(subprocess.check_output(["pgrep", "-of", f"{folder}/cluster.json serve-1"]))
         generator = pathlib.Path(f"/proc/{node}/stat").read_text().split()[3]
     if " hot p50 " in line:
         variant = next(variants, "-")
         schedule(node, "vert.x-eventloo", 100 if "l" in variant else 200)
         schedule(node, ("cold-scan", "copy-download", "compute"), 3000 if "b" in variant else 200, os.SCHED_IDLE if "i" in variant else os.SCHED_OTHER)
         schedule(generator, "bench-lookups", 100 if "s" in variant else 0)
+        if "p" in variant:
+            for pid in [generator, *subprocess.check_output(["pgrep", "-f", f"{folder}/cluster.json"], text=True).split()]:
+                confine(pid, "", range(10) if int(pid) == node else range(13, 31))
+            confine(generator, "bench-lookups", range(10, 13))
+        if "e" in variant:
+            confine(node, "", range(6))
+            confine(node, "vert.x-eventloo", range(6, 10))
