@@ -49,9 +49,9 @@ for line in sys.stdin:
         schedule(node, "vert.x-eventloo", 100 if "l" in variant else 200)
         schedule(node, ("cold-scan", "copy-download", "compute"), 3000 if "b" in variant else 200, os.SCHED_IDLE if "i" in variant else os.SCHED_OTHER)
         schedule(generator, "bench-lookups", 100 if "s" in variant else 0)
+        for pid in [generator, *subprocess.check_output(["pgrep", "-f", f"{folder}/cluster.json"], text=True).split()]:
+            confine(pid, "", range(32) if "p" not in variant else range(10) if int(pid) == node else range(13, 31))
         if "p" in variant:
-            for pid in [generator, *subprocess.check_output(["pgrep", "-f", f"{folder}/cluster.json"], text=True).split()]:
-                confine(pid, "", range(10) if int(pid) == node else range(13, 31))
             confine(generator, "bench-lookups", range(10, 13))
         if "e" in variant:
             confine(node, "", range(6))

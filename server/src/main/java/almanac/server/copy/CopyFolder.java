@@ -468,6 +468,9 @@ public final class CopyFolder implements MappedFiles {
         Runtime heap = Runtime.getRuntime();
         try {
             memory.noteFree(free.read(), heap.maxMemory() - heap.totalMemory());
+            if (memory.holdsAny()) {
+                OwnMemory.prepare();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

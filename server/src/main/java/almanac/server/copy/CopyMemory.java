@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /** Knows how much memory the mapped files can have, and moves them into the page cache or to anonymous memory. */
 final class CopyMemory implements FileMemory {
@@ -27,14 +29,14 @@ final class CopyMemory implements FileMemory {
 
     private static final double SCARCE_UNTIL = 0.8;
 
-    /** The rest caches the other tables' pages, and is slack for other processes. */
-    private static final double HELD_SHARE = 0.875;
+    /** The rest is for the outlines of the other tables' files. */
+    private static final double HELD_SHARE = 15 / 16.0;
 
-    /** The same, however small the node. */
+    /** So much stays free even with a full heap. */
     private static final long UNHELD_BYTES = 96 << 20;
 
-    /** With half of that, about a quarter of the rest can be lent. */
-    private static final int LENT_PARTS = 32;
+    /** Beside that, one part in so many caches the other tables' pages. What the heap has yet to take counts toward it. */
+    private static final int CACHE_PARTS = 16;
 
     /** What Linux allows a whole machine by default. It sets a cgroup of the first version no such limit. */
     private static final double UNWRITTEN_SHARE = 0.2;
@@ -61,6 +63,7 @@ final class CopyMemory implements FileMemory {
     /** Of copies that have been let go of, until the collector frees them. */
     private final AtomicLong leavingBytes = new AtomicLong();
 
+    private final AtomicBoolean collecting = new AtomicBoolean();
     private final AtomicLong latelyWrittenBytes = new AtomicLong();
     private long mappedBytes;
     private long expectedBytes;
@@ -73,13 +76,38 @@ final class CopyMemory implements FileMemory {
     void noteFree(FreeMemory.Figures free, long promisedBytes) {
         roomBytes = free.bytes() + heldBytes.get();
         hasTooMuchUnwritten = free.unwrittenBytes() > UNWRITTEN_SHARE * free.bytes();
-        // The system's cache lends their room meanwhile. Otherwise each that is let go of would push out the next.
-        long lentBytes = Math.min(leavingBytes.get(), UNHELD_BYTES / 2 + holdableBytes / LENT_PARTS);
-        long ownBytes = roomBytes + lentBytes - promisedBytes;
-        holdableBytes = (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - UNHELD_BYTES));
+        long ownBytes = roomBytes - promisedBytes;
+        long slackBytes = UNHELD_BYTES + Math.max(0, (roomBytes + leavingBytes.get()) / CACHE_PARTS - promisedBytes);
+        // Half of the slack is lent before a table has to go: to copies that wait for the collector, each of which
+        // would
+        // otherwise push out the next, and to what the compilers or an upload take for a while.
+        long lendableBytes = slackBytes / 2;
+        holdableBytes = Math.clamp(
+                holdableBytes,
+                holdable(ownBytes + Math.clamp(leavingBytes.get(), 0, lendableBytes), slackBytes),
+                holdable(ownBytes + lendableBytes, slackBytes));
+        if (leavingBytes.get() > lendableBytes / 4 && !collecting.getAndSet(true)) {
+            Thread.ofPlatform().daemon().name("copy-memory-collect").start(this::collect);
+        }
         latelyWrittenBytes.updateAndGet(bytes -> bytes - bytes / REMEMBERED_LOOKS);
         countMapped(0);
         rows.divide();
+    }
+
+    /** Old objects are otherwise collected once a minute. This takes a tenth of the time at most. */
+    private void collect() {
+        long startNanos = System.nanoTime();
+        System.gc();
+        LockSupport.parkNanos(9 * (System.nanoTime() - startNanos));
+        collecting.set(false);
+    }
+
+    private static long holdable(long ownBytes, long slackBytes) {
+        return (long) Math.max(ownBytes / 2.0, HELD_SHARE * (ownBytes - slackBytes));
+    }
+
+    boolean holdsAny() {
+        return heldBytes.get() > 0;
     }
 
     /**

@@ -29,6 +29,20 @@ final class BlockingConnection {
     private static final int READ_BYTES = 256 << 10;
     private static final int CHECK_MILLIS = 50;
 
+    /**
+     * Netty gives each new thread the least used of its arenas, and one that has been used keeps 4 MiB for good. Its own pool has two for
+     * each core, and threads that come and go fill them all. This has about one for each download that the heap allows at once.
+     */
+    private static final PooledByteBufAllocator BUFFERS = new PooledByteBufAllocator(
+            true,
+            1,
+            Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 20), 2, 16),
+            PooledByteBufAllocator.defaultPageSize(),
+            PooledByteBufAllocator.defaultMaxOrder(),
+            0,
+            0,
+            false);
+
     private final SocketChannel socket;
     private final Selector selector;
     private final EmbeddedChannel codecs = new EmbeddedChannel();
@@ -45,7 +59,7 @@ final class BlockingConnection {
 
     void connect(InetSocketAddress address, @Nullable SslHandler tls, LongPredicate givesUpAfterMillis)
             throws IOException {
-        codecs.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+        codecs.config().setAllocator(BUFFERS);
         if (tls != null) {
             codecs.pipeline().addLast(tls);
         }

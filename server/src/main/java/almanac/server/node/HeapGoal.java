@@ -15,7 +15,7 @@ import javax.management.NotificationEmitter;
  */
 final class HeapGoal {
     private static final String OPTION = "SoftMaxHeapSize";
-    private static final long ROOM_BYTES = 512 << 20;
+    private static final long MOST_ROOM_BYTES = 512 << 20;
 
     private HeapGoal() {}
 
@@ -41,6 +41,7 @@ final class HeapGoal {
 
     /** The limit for a heap that has just been collected. What it was given at the start is there to be used. */
     static long after(MemoryUsage heap) {
-        return Math.min(heap.getMax(), Math.max(heap.getInit(), heap.getUsed() * 3 / 2 + ROOM_BYTES));
+        long roomBytes = Math.min(MOST_ROOM_BYTES, heap.getMax() / 4);
+        return Math.min(heap.getMax(), Math.max(heap.getInit(), heap.getUsed() * 3 / 2 + roomBytes));
     }
 }

@@ -7,6 +7,20 @@ import org.junit.jupiter.api.Test;
 
 class CopyMemoryTest {
     @Test
+    void smallDipPushesNothingOutAndALargeOneDoes() {
+        CopyMemory memory = new CopyMemory();
+        long before = holdableMegabytes(memory, 1000, 0);
+
+        assertThat(holdableMegabytes(memory, 960, 0)).isEqualTo(before);
+        assertThat(holdableMegabytes(memory, 800, 0)).isLessThan(700);
+    }
+
+    @Test
+    void heapThatIsYetToGrowIsNeverGivenAwayButServesAsTheCache() {
+        assertThat(holdableMegabytes(new CopyMemory(), 1520, 250)).isBetween(1050L, 1520L - 250 - 96);
+    }
+
+    @Test
     void copyThatWaitsForTheCollectorPushesNoOtherOut() {
         CopyMemory memory = new CopyMemory();
         MemorySegment copy = memory.holdCopy(new byte[20 << 20]);
@@ -19,5 +33,10 @@ class CopyMemoryTest {
 
         assertThat(memory.holdableBytes()).isEqualTo(before);
         assertThat(copy.scope().isAlive()).isTrue();
+    }
+
+    private static long holdableMegabytes(CopyMemory memory, long free, long promised) {
+        memory.noteFree(new FreeMemory.Figures(free << 20, 0), promised << 20);
+        return memory.holdableBytes() >> 20;
     }
 }

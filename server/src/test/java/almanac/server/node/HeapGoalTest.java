@@ -10,6 +10,7 @@ class HeapGoalTest {
     void goalLeavesRoomAboveWhatIsHeldAndStaysWithinTheHeap() {
         assertThat(goalMegabytes(128, 1000, 8192)).isEqualTo(2012);
         assertThat(goalMegabytes(2048, 100, 8192)).isEqualTo(2048);
+        assertThat(goalMegabytes(128, 100, 512)).isEqualTo(278);
         assertThat(goalMegabytes(128, 200, 256)).isEqualTo(256);
     }
 
