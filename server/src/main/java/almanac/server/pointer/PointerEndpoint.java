@@ -159,7 +159,12 @@ final class PointerEndpoint implements AutoCloseable {
         if (map.revision() < leastRevision) {
             refuse(response, 503, "it is behind");
         } else {
-            sendImage(response, () -> resyncs.image(map, leastRevision, holder));
+            sendImage(response, () -> {
+                byte[] image = resyncs.image(map, leastRevision, holder);
+                CompletableFuture.delayedExecutor(Resyncs.KEPT_NANOS, TimeUnit.NANOSECONDS, imageThread)
+                        .execute(resyncs::forgetIfOld);
+                return image;
+            });
         }
     }
 

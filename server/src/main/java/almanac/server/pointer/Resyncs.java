@@ -10,12 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The images from which mirrors start. Readers that start together share the work. For one thread. */
 final class Resyncs {
-    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private @Nullable Image image;
     private byte @Nullable [] wholeBytes;
     private @Nullable Function<String, List<Change>> shares;
     private long madeNanos;
+
+    /** They would otherwise hold a second map on the heap until the next reader starts. */
+    void forgetIfOld() {
+        if (System.nanoTime() - madeNanos >= KEPT_NANOS) {
+            image = null;
+            wholeBytes = null;
+            shares = null;
+        }
+    }
 
     /** Of the whole map, or of the share of {@code holder}. */
     byte[] image(PointerMap map, long leastRevision, @Nullable String holder) {
