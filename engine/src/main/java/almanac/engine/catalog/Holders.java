@@ -27,6 +27,12 @@ public final class Holders {
         return placement(table).holders();
     }
 
+    /** Whether a node is among {@link #all}, by the table's full name. */
+    public boolean has(String node, String table) {
+        Placement placed = catalog.get(Placement.FAMILY, table);
+        return placed != null && placed.holders().contains(node);
+    }
+
     public List<String> live(TableName table) {
         return all(table).stream().filter(members::isLive).toList();
     }

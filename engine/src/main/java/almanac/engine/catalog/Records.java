@@ -64,7 +64,7 @@ final class Records {
 
     private final Map<String, Stored> others = new ConcurrentHashMap<>();
     private final NavigableSet<String> otherKeys = new ConcurrentSkipListSet<>();
-    private final Map<String, Table> tables = new ConcurrentHashMap<>();
+    private volatile Map<String, Table> tables = new ConcurrentHashMap<>();
 
     /** Null if tables are seldom listed. */
     private final @Nullable NavigableSet<String> tableNames;
@@ -73,6 +73,15 @@ final class Records {
 
     Records(boolean listsTables) {
         tableNames = listsTables ? new ConcurrentSkipListSet<>() : null;
+    }
+
+    /** Only while it is empty. */
+    void expectTables(int count) {
+        tables = new ConcurrentHashMap<>(count);
+    }
+
+    static boolean isOfTable(String key) {
+        return key.startsWith(POINTERS) || key.startsWith(PLACEMENTS);
     }
 
     /** The name in a table's record is the one string that is kept for it. */

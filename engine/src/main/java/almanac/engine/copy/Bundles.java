@@ -37,6 +37,9 @@ record Bundles(CopyFiles from) {
     /** With the references and the base, this stays within what the shelf takes. */
     private static final int MOST_FILE_BYTES = Shelf.MAX_BYTES / 2;
 
+    /** With their index, so many open in about 100 ms. */
+    private static final int FEW_ROW_FILES = 16;
+
     /** Bundles of any other are erased, and their tables come from the store. */
     private static final int FORMAT_VERSION = 1;
 
@@ -58,8 +61,17 @@ record Bundles(CopyFiles from) {
         }
     }
 
-    /** A copy from the {@link Reserve} may be short of the pointer, or too large to sleep. */
-    record Current(Versioned<Pointer> pointer, long generation, long version, boolean fits) {}
+    /** When a later process must wake a copy. They are stored by their order. */
+    enum Waking {
+        /** Before it is ready. A lookup couldn't wait for so many files, and those who ask for a shard wake nothing. */
+        AT_ONCE,
+        WHEN_USED,
+        /** When it is used, or else soon after the start, since only a copy that is awake owns its mapped files. */
+        SOON
+    }
+
+    /** A copy from the {@link Reserve} may be short of the pointer. */
+    record Current(Versioned<Pointer> pointer, long generation, long version, Waking waking) {}
 
     /** One without bytes is mapped. */
     private record Bundled(FileRef file, byte @Nullable [] bytes) {}
@@ -75,6 +87,16 @@ record Bundles(CopyFiles from) {
         return bytesOf(loaded) <= MOST_FILE_BYTES;
     }
 
+    private static Waking wakingOf(CopyState.Loaded loaded) {
+        IndexedRows rows = loaded.view().rows();
+        if (fits(loaded)) {
+            return Waking.WHEN_USED;
+        }
+        return rows == null || (rows.set().shards() == 1 && rows.set().files().size() <= FEW_ROW_FILES)
+                ? Waking.SOON
+                : Waking.AT_ONCE;
+    }
+
     private static boolean isMapped(KeyedFile file) {
         return file.pages() instanceof Residence own && !own.isSpilled();
     }
@@ -88,16 +110,16 @@ record Bundles(CopyFiles from) {
     }
 
     /** Null unless the bundle, of which its head will do, is of its table's present pointer. */
-    static @Nullable Current ifCurrent(byte[] bundle, Function<TableName, @Nullable Versioned<Pointer>> present) {
+    static @Nullable Current ifCurrent(byte[] bundle, Function<String, @Nullable Versioned<Pointer>> present) {
         Decoder in = new Decoder(bundle);
         try {
             if (in.number() != FORMAT_VERSION) {
                 return null;
             }
             Label label = Label.decode(in);
-            Versioned<Pointer> pointer = present.apply(TableName.parse(label.table()));
+            Versioned<Pointer> pointer = present.apply(label.table());
             return pointer != null && label.equals(Label.of(pointer))
-                    ? new Current(pointer, in.number(), in.number(), in.flag())
+                    ? new Current(pointer, in.number(), in.number(), Waking.values()[in.count()])
                     : null;
         } catch (RuntimeException _) {
             // A label with its snapshot inside may be longer than the head.
@@ -127,7 +149,7 @@ record Bundles(CopyFiles from) {
         Label.of(pointer).encode(out);
         out.number(loaded.generation())
                 .number(loaded.view().version())
-                .flag(fits(loaded))
+                .number(wakingOf(loaded).ordinal())
                 .number(loaded.view().hash().seed());
         loaded.base().encode(out);
         return out.list(loaded.view().layers(), (layer, _) -> {
@@ -149,7 +171,7 @@ record Bundles(CopyFiles from) {
                 Label.decode(in.expectFormat(FORMAT_VERSION, "an idle table")).table());
         long generation = in.number();
         long version = in.number();
-        var _ = in.flag();
+        var _ = in.count();
         KeyHash hash = new KeyHash(in.number());
         HeldBase base = HeldBase.decode(from.scheduler(), from.keyed(), in);
         List<BundledLayer> layers = in.list(_ -> new BundledLayer(

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
 
-    private static final long WAKE_MILLIS = 1000;
     private static final int MOST_STUCK = 1000;
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
@@ -98,9 +97,9 @@ public final class Copies {
                 settings.cacheBytes(),
                 this::loadShards);
         this.dormancy = new Dormancy(disk, files, copies, standstills);
-        this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads, dormancy);
-        this.reshares = new Reshares(catalog, copies, files, follower);
         this.readiness = new Readiness(disk);
+        this.follower = new Follower(self, scheduler, catalog, holders, copies, freshness, loads, dormancy, readiness);
+        this.reshares = new Reshares(catalog, copies, files, follower);
         this.staged = new StagedFiles(catalog, files);
     }
 
@@ -197,7 +196,7 @@ public final class Copies {
         Copy copy = copies.get(name);
         if (copy != null) {
             copy.heat.touch();
-            copy.published.awaitUntil(scheduler, () -> copy.sleeper == null, WAKE_MILLIS);
+            copy.awaitWaking(scheduler);
         }
     }
 
@@ -333,7 +332,7 @@ public final class Copies {
                     && !copy.outgrewDisk();
         });
         if (follower.hasListed()) {
-            readiness.advance(follower.behind(), scheduler.monotonicMillis());
+            readiness.advance(follower.behind(), follower.hasClaimedFiles(), scheduler.monotonicMillis());
         }
     }
 

@@ -1,8 +1,11 @@
 package almanac.engine.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Residence;
 import almanac.engine.task.Signal;
 import almanac.format.keyed.KeyedFile;
@@ -17,6 +20,8 @@ public final class Copy {
     record Part(Residence files, long layerBytes, boolean isBase) {}
 
     static final long CURRENT = Long.MAX_VALUE;
+
+    private static final long WAKE_MILLIS = 1000;
 
     public final TableName name;
     final Signal published = new Signal();
@@ -70,8 +75,8 @@ public final class Copy {
     /** The newest version that this node passed on from another copy, or had before it lost its view. Its own answers mustn't go below. */
     public volatile long relayedVersion;
 
-    /** Voids its note in the {@link Standstills}. */
-    private @Nullable Runnable standstill;
+    /** Null unless the shelf has its present state. */
+    private Shelving.@Nullable Place shelved;
 
     Copy(TableName name) {
         this.name = name;
@@ -145,6 +150,11 @@ public final class Copy {
                 && wanted.get().version() >= minVersion;
     }
 
+    /** Returns once it is back from the shelf, or the disk has taken too long. */
+    void awaitWaking(Scheduler scheduler) {
+        published.awaitUntil(scheduler, () -> sleeper == null, WAKE_MILLIS);
+    }
+
     /** Takes what a load has brought, and answers from it unless the copy was withdrawn meanwhile. */
     void publish(CopyState.Loaded next) {
         setback = null;
@@ -160,12 +170,26 @@ public final class Copy {
         become(CopyState.EMPTY);
     }
 
-    /** Voids any note that it had. */
-    void setStandstill(@Nullable Runnable voiding) {
-        if (standstill != null) {
-            standstill.run();
+    /** Whether a later process with the same mirror would find it on the shelf. Another thread gets only a guess. */
+    boolean isShelved() {
+        Shelving.Place place = shelved;
+        Versioned<Pointer> pointer = wanted;
+        return place != null && pointer != null && place.labelGeneration() == pointer.generation();
+    }
+
+    /** Clears any place that it had, since purged rows must leave the disk. */
+    void shelveAt(Shelving.@Nullable Place next) {
+        if (shelved != null) {
+            shelved.clear();
         }
-        standstill = voiding;
+        shelved = next;
+    }
+
+    /** The caller becomes the one who must erase it. */
+    long giveUpSlot() {
+        long slot = requireNonNull(shelved).slot();
+        shelved = null;
+        return slot;
     }
 
     /** The newest version that this node may have answered with. */
@@ -178,7 +202,7 @@ public final class Copy {
         if (!(next instanceof CopyState.Loaded)) {
             relayedVersion = floor();
         }
-        setStandstill(null);
+        shelveAt(null);
         state = next;
         view = next instanceof CopyState.Loaded loaded ? loaded.view() : null;
     }

@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +42,16 @@ final class Dormancy {
     private static final long ROUND_MILLIS = 5000;
     private static final long CROWDED_MILLIS = 200;
     private static final long ROOM_MILLIS = 1000;
-    static final int BATCH_COPIES = 500;
-    static final int BATCH_BYTES = 2 << 20;
     private static final int MOST_REMEMBERED_READS = 20_000;
     private static final int WAKES_AT_ONCE = 16;
 
     /** All that the heap has of a dormant copy. */
     record Sleeper(long generation, long version, long slot) {}
 
-    private record Idle(Copy copy, CopyState.Loaded loaded, int rounds) {}
+    /** The copies from the {@link Reserve} that may not stay dormant, by {@linkplain Bundles.Waking when} they must wake. */
+    record Restless(List<TableName> atOnce, List<TableName> soon) {}
 
-    private record Leaving(Idle idle, Versioned<Pointer> pointer) {}
+    private record Idle(Copy copy, int rounds) {}
 
     private record Choice(List<Idle> idle, int sleepless) {}
 
@@ -59,6 +60,7 @@ final class Dormancy {
     private final CopyFiles files;
     private final HeldCopies copies;
     private final Standstills standstills;
+    private final Shelving shelving;
 
     /** Inherited copies that are short of their pointers, until they are roused. */
     private final Set<TableName> laggards = new HashSet<>();
@@ -81,6 +83,7 @@ final class Dormancy {
         this.disk = disk;
         this.files = files;
         this.copies = copies;
+        this.shelving = new Shelving(scheduler, disk, standstills);
         this.wakes = new Permits(scheduler, WAKES_AT_ONCE);
     }
 
@@ -99,24 +102,26 @@ final class Dormancy {
      * it put others away.
      *
      * @param wanted gives the pointer at which this node should have a table, if it should
-     * @return those from the {@link Reserve} that may not sleep, and must be woken at once
      */
-    List<TableName> start(Function<TableName, @Nullable Versioned<Pointer>> wanted) {
-        List<TableName> restless = new ArrayList<>();
+    Restless start(Function<String, @Nullable Versioned<Pointer>> wanted) {
+        Restless restless = new Restless(new ArrayList<>(), new ArrayList<>());
         Tasks.attempt("read the idle copies", () -> {
             for (List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit()); !some.isEmpty(); ) {
                 CompletableFuture<List<Shelf.Kept>> next = disk.shelf().inherit();
-                inherit(some, name -> copies.get(name) == null ? wanted.apply(name) : null, restless);
+                inherit(some, name -> isAwake(name) ? null : wanted.apply(name), restless);
                 some = scheduler.await(next);
             }
         });
         keepPuttingAway();
-
         return restless;
     }
 
+    private boolean isAwake(String name) {
+        return !copies.all().isEmpty() && copies.get(TableName.parse(name)) != null;
+    }
+
     private void inherit(
-            List<Shelf.Kept> some, Function<TableName, @Nullable Versioned<Pointer>> wanted, List<TableName> restless) {
+            List<Shelf.Kept> some, Function<String, @Nullable Versioned<Pointer>> wanted, Restless restless) {
         for (Shelf.Kept kept : some) {
             Bundles.Current current = Bundles.ifCurrent(kept.thing(), wanted);
             if (current == null || has(current.pointer().name())) {
@@ -127,16 +132,16 @@ final class Dormancy {
         }
     }
 
-    private void inherit(Bundles.Current current, long slot, List<TableName> restless) {
+    private void inherit(Bundles.Current current, long slot, Restless restless) {
         Versioned<Pointer> pointer = current.pointer();
         boolean lags = current.generation() != pointer.generation();
-        if (lags || !current.fits()) {
+        if (lags || current.waking() != Bundles.Waking.WHEN_USED) {
             TableName name = TableName.parse(pointer.name());
             if (lags && !standstills.stoodAt(name, current.generation())) {
                 disk.shelf().erase(slot);
                 return;
             }
-            restless.add(name);
+            (lags || current.waking() == Bundles.Waking.AT_ONCE ? restless.atOnce() : restless.soon()).add(name);
             if (lags) {
                 laggards.add(name);
             }
@@ -146,7 +151,7 @@ final class Dormancy {
 
     /** After the first loads, which it would only hold up. */
     void keepReserve() {
-        new Reserve(disk, files, copies, standstills).start();
+        new Reserve(shelving, files, copies).start();
     }
 
     int count() {
@@ -204,15 +209,18 @@ final class Dormancy {
     /** Gives a roused copy what it had. If the disk has lost that, it stays empty, and is loaded like a new one. */
     void restore(Copy copy) {
         Sleeper sleeper = requireNonNull(copy.sleeper);
-        if (copy.state() instanceof CopyState.Withdrawn) {
-            disk.shelf().erase(sleeper.slot());
-        } else {
+        if (!(copy.state() instanceof CopyState.Withdrawn)) {
             wakes.with(() -> Tasks.attempt("wake a copy", () -> {
-                byte[] bundle = scheduler.await(disk.shelf().take(sleeper.slot()));
+                byte[] bundle = scheduler.await(disk.shelf().read(sleeper.slot()));
                 CopyState.Loaded loaded = new Bundles(files).open(bundle);
                 copy.publish(loaded);
                 files.moveOn(null, loaded);
             }));
+        }
+        if (copy.view() != null && copy.wanted != null && copy.wanted.generation() == sleeper.generation()) {
+            copy.shelveAt(new Shelving.Place(disk.shelf(), sleeper.slot(), sleeper.generation(), null));
+        } else {
+            disk.shelf().erase(sleeper.slot());
         }
         copy.sleeper = null;
         copy.published.raise();
@@ -231,7 +239,7 @@ final class Dormancy {
             if (loaded == null || !Bundles.fits(loaded)) {
                 large++;
             } else if (isIdle(copy) && copy.heat.idleRounds() >= leastRounds) {
-                idle.add(new Idle(copy, loaded, copy.heat.idleRounds()));
+                idle.add(new Idle(copy, copy.heat.idleRounds()));
             }
         }
         idle.sort(Comparator.comparingInt(Idle::rounds).reversed());
@@ -244,70 +252,40 @@ final class Dormancy {
         // A little more than is needed, so that a steady trickle of wakes doesn't keep it going over all copies.
         int needed = excess() > 0 ? excess() + mostAwake / 16 : 0;
         int allowed = Math.max(needed, copies.all().size() - FEW_COPIES);
-        List<Idle> batch = new ArrayList<>();
-        long bytes = 0;
-        for (int index = 0; index < Math.min(allowed, choice.idle().size()); index++) {
-            Idle next = choice.idle().get(index);
-            if (index >= needed && next.rounds() < IDLE_ROUNDS) {
-                break;
-            }
-            batch.add(next);
-            bytes += Bundles.bytesOf(next.loaded());
-            if (batch.size() == BATCH_COPIES || bytes >= BATCH_BYTES) {
-                putAway(batch);
-                batch = new ArrayList<>();
-                bytes = 0;
-            }
+        Iterator<Copy> leaving = IntStream.range(
+                        0, Math.min(allowed, choice.idle().size()))
+                .takeWhile(index -> index < needed || choice.idle().get(index).rounds() >= IDLE_ROUNDS)
+                .mapToObj(index -> choice.idle().get(index).copy())
+                .iterator();
+        while (leaving.hasNext()) {
+            shelving.putSome(leaving, Dormancy::maySleep).stream()
+                    .filter(copy -> copy.isShelved() && maySleep(copy))
+                    .forEach(this::putToSleep);
+            changed.raise();
+            // Those that were on the shelf already made it wait for nothing.
+            scheduler.sleep(1);
         }
-        putAway(batch);
     }
 
-    private void putAway(List<Idle> chosen) {
-        List<Leaving> batch = new ArrayList<>(chosen.stream()
-                .filter(this::maySleep)
-                .map(idle -> new Leaving(idle, requireNonNull(idle.copy().wanted)))
-                .toList());
-        if (batch.isEmpty()) {
-            return;
-        }
-        List<byte[]> bundles = scheduler.await(disk.waits()
-                .readElsewhere(
-                        true,
-                        () -> Bundles.ofAll(
-                                batch,
-                                leaving -> Bundles.of(
-                                        leaving.pointer(), leaving.idle().loaded()))));
-        long[] slots = scheduler.await(disk.shelf().put(bundles));
-        for (int index = 0; index < slots.length; index++) {
-            Idle idle = batch.get(index).idle();
-            Copy copy = idle.copy();
-            if (maySleep(idle)) {
-                add(batch.get(index).pointer(), slots[index]);
-                if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
-                    readBeforeSleep.add(copy.name);
-                }
-                copies.forget(copy);
-                copy.wanted = null;
-                files.unload(copy);
-            } else {
-                disk.shelf().erase(slots[index]);
-            }
-        }
-        changed.raise();
-    }
-
-    private void add(Versioned<Pointer> pointer, long slot) {
+    private void putToSleep(Copy copy) {
+        Versioned<Pointer> pointer = requireNonNull(copy.wanted);
         sleepers.put(
-                pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), slot));
+                pointer.name(), new Sleeper(pointer.generation(), pointer.get().version(), copy.giveUpSlot()));
+        if (copy.wasRead && readBeforeSleep.size() < MOST_REMEMBERED_READS) {
+            readBeforeSleep.add(copy.name);
+        }
+        copies.forget(copy);
+        copy.wanted = null;
+        files.unload(copy);
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private boolean maySleep(Idle idle) {
-        Copy copy = idle.copy();
-        return copy.loaded() == idle.loaded()
+    private static boolean maySleep(Copy copy) {
+        CopyState.Loaded loaded = copy.loaded();
+        return loaded != null
                 && copy.currentAsOfMillis == Copy.CURRENT
-                && copy.relayedVersion <= idle.loaded().view().version()
-                && isIdle(copy);
+                && copy.relayedVersion <= loaded.view().version()
+                && isIdle(copy)
+                && Bundles.fits(loaded);
     }
 
     private static boolean isIdle(Copy copy) {

@@ -7,6 +7,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Tenant;
 import almanac.format.view.TableView;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final long ROOM_MILLIS = 20;
 
+    /** Of copies that nobody has asked for. */
+    private static final int WAKES_AT_ONCE = 4;
+
     /** How far it is with the copies that the node had at its start. */
     private enum Phase {
         BEFORE_BARRIER,
         LISTING,
-        LISTED
+        LISTED,
+        /** And no dormant copy has mapped files. */
+        WOKEN
     }
 
     private final String self;
@@ -41,10 +48,12 @@ final class Follower {
     private final Freshness freshness;
     private final Loads loads;
     private final Dormancy dormancy;
+    private final Readiness readiness;
     /** Tables that are placed here but don't exist, as after a drop. No other needs a new copy when its pointer moves. */
     private final Set<TableName> vacant = new HashSet<>();
 
     private final Set<Copy> behind = new LinkedHashSet<>();
+    private final Permits counting;
     private Phase phase = Phase.BEFORE_BARRIER;
     private boolean hasBegunRun;
 
@@ -56,7 +65,9 @@ final class Follower {
             HeldCopies copies,
             Freshness freshness,
             Loads loads,
-            Dormancy dormancy) {
+            Dormancy dormancy,
+            Readiness readiness) {
+        this.readiness = readiness;
         this.dormancy = dormancy;
         this.self = self;
         this.scheduler = scheduler;
@@ -65,6 +76,7 @@ final class Follower {
         this.copies = copies;
         this.freshness = freshness;
         this.loads = loads;
+        this.counting = new Permits(scheduler, 1);
     }
 
     /** {@code beginRun} comes between the first barrier and the loads that rest on it. */
@@ -78,9 +90,14 @@ final class Follower {
         return phase != Phase.BEFORE_BARRIER;
     }
 
-    /** Whether every copy that the node had at its start is loaded or behind. */
+    /** Whether every copy that the node had at its start is loaded, dormant or behind. */
     boolean hasListed() {
-        return phase == Phase.LISTED;
+        return phase == Phase.LISTED || phase == Phase.WOKEN;
+    }
+
+    /** Whether each file that the node had at its start, and still needs, is now that of a copy which is loaded or behind. */
+    boolean hasClaimedFiles() {
+        return phase == Phase.WOKEN;
     }
 
     /** The copies that are behind their pointers, the longest so first. */
@@ -124,8 +141,8 @@ final class Follower {
 
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
-        dormancy.start(name -> holders.all(name).contains(self) ? existing(name) : null)
-                .forEach(this::wake);
+        Dormancy.Restless restless = dormancy.start(name -> holders.has(self, name) ? existing(name) : null);
+        restless.atOnce().forEach(this::wake);
         Iterator<Copy> all = holders.tablesOf(self, name -> !dormancy.has(name))
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))
                 .map(name -> fallBehind(name, true))
@@ -133,18 +150,38 @@ final class Follower {
                 .iterator();
         FirstLoads.run(scheduler, all, loads.mostReadAhead, this::awaitRoom, loads::begin, this::carryOn);
         phase = Phase.LISTED;
+        readiness.require(restless.atOnce());
         dormancy.keepReserve();
         dormancy.lookAgain();
+        wakeOnceSettled(restless.soon());
+        phase = Phase.WOKEN;
+    }
+
+    private void wakeOnceSettled(List<TableName> names) {
+        while (!names.isEmpty() && !readiness.hasSettled()) {
+            scheduler.sleep(ROOM_MILLIS);
+        }
+        Tasks.forEach(scheduler, names.size(), WAKES_AT_ONCE, index -> {
+            wake(names.get(index));
+            Copy copy = copies.get(names.get(index));
+            if (copy != null) {
+                copy.awaitWaking(scheduler);
+            }
+        });
     }
 
     /** A copy that waits for its first load takes as much of the heap as one that is loaded. */
     private void awaitRoom() {
-        while (behind.stream()
-                        .filter(copy -> copy.view() == null && copy.setback == null)
-                        .count()
-                > 2L * loads.mostReadAhead) {
-            scheduler.sleep(ROOM_MILLIS);
-        }
+        // One batch does the counting for all.
+        counting.with(() -> {
+            while (behind.stream()
+                            .filter(copy -> copy.view() == null && copy.setback == null)
+                            .count()
+                    > 2L * loads.mostReadAhead) {
+                scheduler.sleep(ROOM_MILLIS);
+            }
+            return true;
+        });
         dormancy.awaitRoom();
     }
 
@@ -173,7 +210,7 @@ final class Follower {
 
     /** Notes what the copy should be at, and returns it unless somebody is already taking it there. */
     private @Nullable Copy fallBehind(TableName name, boolean holds) {
-        Versioned<Pointer> wanted = holds ? existing(name) : null;
+        Versioned<Pointer> wanted = holds ? existing(name.toString()) : null;
         if (holds && wanted == null) {
             vacant.add(name);
         } else {
@@ -206,8 +243,8 @@ final class Follower {
         return generation < Tenant.generation(catalog, copy.name.tenant());
     }
 
-    private @Nullable Versioned<Pointer> existing(TableName name) {
-        Versioned<Pointer> pointer = catalog.read(Pointer.FAMILY, name.toString());
+    private @Nullable Versioned<Pointer> existing(String name) {
+        Versioned<Pointer> pointer = catalog.read(Pointer.FAMILY, name);
         return pointer.value() != null && pointer.get().exists() ? pointer : null;
     }
 

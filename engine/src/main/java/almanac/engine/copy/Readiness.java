@@ -1,13 +1,17 @@
 package almanac.engine.copy;
 
+import almanac.engine.core.TableName;
 import almanac.engine.port.MappedFiles;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 
 /** How far a serving node is with the copies that it had at its start. It only moves forward. Any thread may read it. */
 final class Readiness {
     private final MappedFiles disk;
     private volatile boolean ready;
     private volatile boolean settled;
+    private Set<TableName> required = Set.of();
     private boolean hasDeletedLeftovers;
 
     Readiness(MappedFiles disk) {
@@ -22,15 +26,37 @@ final class Readiness {
         return settled;
     }
 
-    /** Every copy that the node had at its start is loaded, or among {@code behind}. Tasks only. */
-    void advance(Collection<Copy> behind, long nowMillis) {
-        settled = settled || behind.stream().allMatch(copy -> copy.view() != null || copy.setback != null);
-        ready = ready || behind.stream().allMatch(copy -> copy.view() != null || isLost(copy, nowMillis));
+    /** These must be awake. Any other that is on its way back from the shelf counts as loaded, as it did while it was dormant. */
+    void require(List<TableName> awake) {
+        required = Set.copyOf(awake);
+    }
+
+    /**
+     * Every copy that the node had at its start is loaded, dormant, or among {@code behind}. Tasks only.
+     *
+     * @param hasClaimedFiles whether none that is dormant has mapped files
+     */
+    void advance(Collection<Copy> behind, boolean hasClaimedFiles, long nowMillis) {
+        if (ready && hasDeletedLeftovers) {
+            return;
+        }
+        List<Copy> empty = behind.stream()
+                .filter(copy -> copy.view() == null && !isLost(copy, nowMillis))
+                .toList();
+        settled = settled || empty.stream().allMatch(copy -> isWaking(copy) || copy.setback != null);
+        ready = ready || empty.stream().allMatch(this::isWaking);
         // They may be what keeps a copy from fitting. One that fails for another reason may yet need some of them.
-        if (!hasDeletedLeftovers && (ready || (settled && behind.stream().anyMatch(Copy::outgrewDisk)))) {
+        if (!hasDeletedLeftovers
+                && hasClaimedFiles
+                && empty.stream().allMatch(copy -> copy.setback != null)
+                && (empty.isEmpty() || behind.stream().anyMatch(Copy::outgrewDisk))) {
             hasDeletedLeftovers = true;
             disk.deleteLeftovers();
         }
+    }
+
+    private boolean isWaking(Copy copy) {
+        return copy.sleeper != null && !required.contains(copy.name);
     }
 
     private static boolean isLost(Copy copy, long nowMillis) {

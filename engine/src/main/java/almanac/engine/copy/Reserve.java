@@ -1,107 +1,79 @@
 package almanac.engine.copy;
 
-import almanac.engine.catalog.Pointer;
-import almanac.engine.catalog.Versioned;
-import almanac.engine.port.MappedFiles;
+import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Iterator;
 
 /**
- * While the store is down, keeps the copies that are awake on the shelf too. Their small files are otherwise only on the heap, and a
- * next process could get them nowhere. No pointer moves meanwhile, so each is written once. Tasks only.
+ * Keeps copies that are awake on the shelf too, so that a next process needs no store for them. Usually it takes those that have not
+ * changed for a while, which is what makes a restart quick. While the store is down it takes all, since a next process could get them nowhere
+ * else. No pointer moves meanwhile, so each is written once. See journal/dormant-copies.md. Tasks only.
  */
 final class Reserve {
-    private static final long PAUSE_MILLIS = 500;
+    private static final long PAUSE_MILLIS = 250;
 
-    /** A store that is starting, or late for a moment, seems down too. */
-    private static final int LOOKS_DOWN = 5;
+    /** However often its tables are edited, a node then writes at most one in 300 of its copies a second. */
+    private static final long UNCHANGED_MILLIS = 300_000;
 
-    private record Held(Copy copy, Versioned<Pointer> pointer, CopyState.Loaded loaded) {}
+    /** While the store is up, it goes over all copies only this often, and pauses between their batches. */
+    private static final long ROUND_MILLIS = 20_000;
 
-    private record Kept(long generation, long wantedGeneration, long slot) {
-        boolean isOf(Copy copy) {
-            return copy.generation() == generation
-                    && copy.wanted != null
-                    && copy.wanted.generation() == wantedGeneration;
-        }
-    }
+    private static final long BATCH_PAUSE_MILLIS = 50;
 
-    private final MappedFiles disk;
+    /** And it leaves the last of the disk to copies that need it. */
+    private static final long LEAST_FREE_BYTES = 1 << 30;
+
+    private final Scheduler scheduler;
+    private final Shelving shelving;
     private final CopyFiles files;
     private final HeldCopies copies;
-    private final Standstills standstills;
-    private final Map<Copy, Kept> kept = new LinkedHashMap<>();
-    private long looksDown;
+    private long nextRoundMillis;
 
-    Reserve(MappedFiles disk, CopyFiles files, HeldCopies copies, Standstills standstills) {
-        this.standstills = standstills;
-        this.disk = disk;
+    Reserve(Shelving shelving, CopyFiles files, HeldCopies copies) {
+        this.scheduler = files.scheduler();
+        this.shelving = shelving;
         this.files = files;
         this.copies = copies;
+        this.nextRoundMillis = scheduler.monotonicMillis() + ROUND_MILLIS;
     }
 
     /** After the shelf has given what it inherited. */
     void start() {
-        Tasks.repeat(files.scheduler(), "keep copies for a restart", PAUSE_MILLIS, () -> {
-            boolean isDown = !files.store().seemsUp();
-            looksDown = isDown ? looksDown + 1 : 0;
-            kept.entrySet().removeIf(entry -> {
-                boolean isOver = !isDown || !entry.getValue().isOf(entry.getKey());
-                if (isOver) {
-                    entry.getKey().setStandstill(null);
-                    disk.shelf().erase(entry.getValue().slot());
-                }
-                return isOver;
-            });
-            if (looksDown >= LOOKS_DOWN) {
-                keepTheRest();
+        Tasks.repeat(scheduler, "keep copies for a restart", PAUSE_MILLIS, () -> {
+            long now = scheduler.monotonicMillis();
+            if (!files.store().seemsUp()) {
+                keep(Long.MAX_VALUE, false);
+            } else if (now >= nextRoundMillis) {
+                nextRoundMillis = now + ROUND_MILLIS;
+                keep(now - UNCHANGED_MILLIS, true);
             }
         });
     }
 
-    private void keepTheRest() {
-        List<Held> batch = new ArrayList<>();
-        long bytes = 0;
-        for (Copy copy : List.copyOf(copies.all())) {
-            CopyState.Loaded loaded = copy.loaded();
-            if (loaded != null
-                    && copy.wanted != null
-                    && !kept.containsKey(copy)
-                    && Bundles.fitsButForMappedFiles(loaded)) {
-                batch.add(new Held(copy, copy.wanted, loaded));
-                bytes += Bundles.bytesOf(loaded);
-            }
-            if (batch.size() == Dormancy.BATCH_COPIES || bytes >= Dormancy.BATCH_BYTES) {
-                keep(batch);
-                batch = new ArrayList<>();
-                bytes = 0;
-                if (files.store().seemsUp()) {
+    /** Those that last changed before that time. It stops if the store comes or goes. */
+    private void keep(long beforeMillis, boolean storeIsUp) {
+        Iterator<Copy> left = scheduler
+                .computed(() -> copies.all().stream()
+                        .filter(copy -> isDue(copy, beforeMillis))
+                        .toList())
+                .iterator();
+        while (left.hasNext() && files.store().seemsUp() == storeIsUp) {
+            if (storeIsUp) {
+                scheduler.sleep(BATCH_PAUSE_MILLIS);
+                if (shelving.disk().usableBytes() < LEAST_FREE_BYTES) {
                     return;
                 }
             }
-        }
-        if (!batch.isEmpty()) {
-            keep(batch);
+            shelving.putSome(left, copy -> isDue(copy, beforeMillis));
         }
     }
 
-    private void keep(List<Held> batch) {
-        List<byte[]> bundles = files.scheduler()
-                .await(disk.waits()
-                        .readElsewhere(
-                                true, () -> Bundles.ofAll(batch, held -> Bundles.of(held.pointer(), held.loaded()))));
-        long[] slots = files.scheduler().await(disk.shelf().put(bundles));
-        for (int index = 0; index < slots.length; index++) {
-            Held held = batch.get(index);
-            Copy copy = held.copy();
-            long generation = held.loaded().generation();
-            kept.put(copy, new Kept(generation, held.pointer().generation(), slots[index]));
-            if (generation != held.pointer().generation() && copy.view() != null && copy.generation() == generation) {
-                copy.setStandstill(standstills.note(copy.name, generation));
-            }
-        }
+    /** Another thread gets only a guess. */
+    private static boolean isDue(Copy copy, long beforeMillis) {
+        CopyState.Loaded loaded = copy.loaded();
+        return copy.behindSinceMillis < beforeMillis
+                && !copy.isShelved()
+                && loaded != null
+                && Bundles.fitsButForMappedFiles(loaded);
     }
 }

@@ -20,8 +20,8 @@ public interface Shelf {
     /** Gives the slots, in order. If it fails, nothing is kept. */
     CompletableFuture<long[]> put(List<byte[]> things);
 
-    /** Reads a thing and checks it. Whether or not that succeeds, the slot is then {@link #erase erased}. */
-    CompletableFuture<byte[]> take(long slot);
+    /** Reads a thing and checks it. It must not be erased meanwhile. */
+    CompletableFuture<byte[]> read(long slot);
 
     /** Soon overwrites a thing, and uses its slot again. */
     void erase(long slot);

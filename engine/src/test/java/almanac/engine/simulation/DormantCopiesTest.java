@@ -33,7 +33,20 @@ class DormantCopiesTest {
             assertThat(answer.rows().cells(0)).containsExactly("old");
             assertThat(answer.rows().cells(1)).containsExactly("secret");
             assertThat(answer.rows().found(2)).isFalse();
-            assertThat(node.disk.shelved).isEmpty();
+            assertThat(node.engine.copies().dormantCount()).isZero();
+        });
+    }
+
+    @Test
+    void copyThatIsOnlyReadIsWrittenOnce() {
+        Scene.small(scene -> {
+            Machine node = withDormantCopy(scene);
+            List<Long> slots = List.copyOf(node.disk.shelved.keySet());
+            lookUp(scene, node, TABLE, 0);
+            assertThat(node.engine.copies().dormantCount()).isZero();
+            awaitDormant(scene, node, 1);
+
+            assertThat(node.disk.shelved.keySet()).hasSize(1).containsExactlyElementsOf(slots);
         });
     }
 

@@ -225,10 +225,12 @@ final class FakeDisk implements MappedFiles {
             }
 
             @Override
-            public CompletableFuture<byte[]> take(long slot) {
+            public CompletableFuture<byte[]> read(long slot) {
                 return life.compute(() -> {
                     byte[] thing = shelved.get(slot);
-                    erase(slot);
+                    if (thing == null) {
+                        throw new AssertionError("slot " + slot + " is read after it was erased");
+                    }
                     if (losesShelved) {
                         throw new CorruptFileException("it fails its checksum");
                     }

@@ -129,7 +129,7 @@ class StrandedNodesTest {
 
             for (int round = 0; round < 2; round++) {
                 scene.cluster.machines.forEach(machine -> scene.cluster.objects.outOfReachOf.add(machine.life));
-                scene.outside.sleep(4000);
+                scene.outside.sleep(2000);
                 scene.cluster.with(Role.SERVE).forEach(StrandedNodesTest::restart);
                 scene.outside.sleep(6000);
 
@@ -271,7 +271,7 @@ class StrandedNodesTest {
     }
 
     @Test
-    void whatWasKeptForAnOutageIsErasedAfterIt() {
+    void whatWasKeptForAnOutageIsErasedWhenItsTableChanges() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
             Machine holder = holder(scene);
@@ -283,6 +283,8 @@ class StrandedNodesTest {
 
             scene.cluster.objects.outOfReachOf.clear();
             scene.outside.sleep(1000);
+            scene.put("k0", "a=2");
+            scene.awaitCopy(holder);
             assertThat(holder.disk.shelved).isEmpty();
         });
     }

@@ -114,11 +114,7 @@ final class ShelfFile implements Shelf {
     }
 
     @Override
-    public CompletableFuture<byte[]> take(long slot) {
-        return peek(slot).whenComplete((_, _) -> erase(slot));
-    }
-
-    CompletableFuture<byte[]> peek(long slot) {
+    public CompletableFuture<byte[]> read(long slot) {
         return Threads.submit(threads, () -> read(ShelfSlot.of(slot)));
     }
 

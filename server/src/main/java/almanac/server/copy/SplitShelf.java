@@ -94,19 +94,18 @@ final class SplitShelf implements Shelf {
     }
 
     @Override
-    public CompletableFuture<byte[]> take(long slot) {
+    public CompletableFuture<byte[]> read(long slot) {
         if ((slot & LABELLED) == 0) {
-            return small.take(slot);
+            return small.read(slot);
         }
-        return labels.peek(slot ^ LABELLED)
-                .thenCompose(label -> large.peek(Label.read(slot, label).largeSlot())
+        return labels.read(slot ^ LABELLED)
+                .thenCompose(label -> large.read(Label.read(slot, label).largeSlot())
                         .thenApply(thing -> {
                             if (!Arrays.equals(label, 0, HEAD_BYTES, thing, 0, HEAD_BYTES)) {
                                 throw new CorruptFileException("an idle table on the disk has been written over");
                             }
                             return thing;
-                        }))
-                .whenComplete((_, _) -> erase(slot));
+                        }));
     }
 
     @Override

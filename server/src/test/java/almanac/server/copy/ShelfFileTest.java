@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class ShelfFileTest {
         for (int round = 0; round < 2; round++) {
             long[] slots = shelf.put(things).join();
             for (int index = 0; index < slots.length; index++) {
-                assertThat(shelf.take(slots[index]).join()).isEqualTo(things.get(index));
+                assertThat(take(shelf, slots[index]).join()).isEqualTo(things.get(index));
             }
             StoreCluster.await("it is erased", () -> {
                 byte[] all = content();
@@ -54,7 +55,7 @@ class ShelfFileTest {
         byte[] all = content();
         all[Long.BYTES + 1]++;
         Files.write(file(), all);
-        assertThatThrownBy(shelf.take(slot)::join).hasCauseInstanceOf(CorruptFileException.class);
+        assertThatThrownBy(take(shelf, slot)::join).hasCauseInstanceOf(CorruptFileException.class);
     }
 
     @Test
@@ -93,7 +94,7 @@ class ShelfFileTest {
 
         next.put(Collections.nCopies(300, new byte[100])).join();
         assertThat(Files.size(file())).as("the gaps are used").isLessThan(expected.length);
-        sound.forEach(index -> assertThat(next.take(slots[index]).join()).isEqualTo(things.get(index)));
+        sound.forEach(index -> assertThat(take(next, slots[index]).join()).isEqualTo(things.get(index)));
     }
 
     @Test
@@ -132,5 +133,10 @@ class ShelfFileTest {
                 .takeWhile(some -> !some.isEmpty())
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    /** As a copy does that wakes and then changes. */
+    static CompletableFuture<byte[]> take(Shelf shelf, long slot) {
+        return shelf.read(slot).whenComplete((_, _) -> shelf.erase(slot));
     }
 }

@@ -1,5 +1,6 @@
 package almanac.server.copy;
 
+import static almanac.server.copy.ShelfFileTest.take;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,7 +43,7 @@ class SplitShelfTest {
         List<Shelf.Kept> kept = inheritAll(next);
         assertThat(kept).hasSize(200);
         kept.addAll(putMore(next));
-        kept.forEach(one -> assertThat(next.take(one.slot()).join()).isEqualTo(wholeOf(one)));
+        kept.forEach(one -> assertThat(take(next, one.slot()).join()).isEqualTo(wholeOf(one)));
         awaitZeros();
     }
 
@@ -55,7 +56,7 @@ class SplitShelfTest {
         List<Shelf.Kept> kept = inheritAll(next);
 
         assertThat(kept).map(this::wholeOf).containsExactlyElementsOf(byHead.values());
-        assertThatThrownBy(next.take(kept.getFirst().slot())::join).hasCauseInstanceOf(CorruptFileException.class);
+        assertThatThrownBy(take(next, kept.getFirst().slot())::join).hasCauseInstanceOf(CorruptFileException.class);
     }
 
     /** The later things have the very slots of the earlier, and each stretch of a file is of either time. */
@@ -79,7 +80,7 @@ class SplitShelfTest {
         int lost = 0;
         for (Shelf.Kept one : kept) {
             try {
-                assertThat(next.take(one.slot()).join()).isEqualTo(wholeOf(one));
+                assertThat(take(next, one.slot()).join()).isEqualTo(wholeOf(one));
             } catch (CompletionException e) {
                 assertThat(e).hasCauseInstanceOf(CorruptFileException.class);
                 lost++;
@@ -88,7 +89,7 @@ class SplitShelfTest {
         }
 
         assertThat(lost).isBetween(50, 300);
-        fresh.forEach(one -> assertThat(next.take(one.slot()).join()).isEqualTo(wholeOf(one)));
+        fresh.forEach(one -> assertThat(take(next, one.slot()).join()).isEqualTo(wholeOf(one)));
         awaitZeros();
     }
 
