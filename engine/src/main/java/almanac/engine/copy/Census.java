@@ -56,6 +56,15 @@ public final class Census {
         }
     }
 
+    /** The rows that a copy has up to some of its layers of edits. */
+    record Counted(long baseVersion, long fileRows, Map<List<KeyedFile>, Long> rowsUpTo) {
+        /** Runs outlive a replace or a purge, and then lie over other rows. */
+        Map<List<KeyedFile>, Long> over(Base base) {
+            return base.version() == baseVersion && base.file().rows() == fileRows ? rowsUpTo : Map.of();
+        }
+    }
+
+    private static final int LAYERS_AT_ONCE = 2;
     private static final int LOOKUP_BYTES = 4 << 20;
     private static final int KEYS_AT_ONCE = 4096;
     private static final int SLICES_AT_ONCE = 4;
@@ -64,7 +73,7 @@ public final class Census {
     private final int sliceBytes;
     private final Copies copies;
     private final FileRows fileRows;
-    private final Map<Copy, CompletableFuture<Boolean>> counting = new HashMap<>();
+    private final Map<Copy, CompletableFuture<Report>> counting = new HashMap<>();
 
     Census(Scheduler scheduler, int sliceBytes, Copies copies, FileRows fileRows) {
         this.fileRows = fileRows;
@@ -115,43 +124,63 @@ public final class Census {
         if (copy == null || view == null || ask.depth() == Depth.VERSION) {
             return new Report(view == null ? 0 : view.version(), 0);
         }
-        return copies.keepingFiles(
-                copy,
-                view,
-                () -> ask.depth() == Depth.ROWS ? new Report(view.version(), count(copy, view)) : digest(view));
+        return ask.depth() == Depth.ROWS
+                ? count(copy, view.version())
+                : copies.keepingFiles(copy, view, () -> digest(view));
     }
 
-    /** What a layer of edits adds depends only on the rows below it, which no compaction changes; so each is counted once. */
-    private long count(Copy copy, TableView view) {
-        Base base = Objects.requireNonNull(copy.held()).base().get();
-        // A count of many edits takes seconds, so those who ask meanwhile wait for its results.
+    /** Those who ask during a count share the next one, which is of the newest version. */
+    private Report count(Copy copy, long leastVersion) {
         while (counting.containsKey(copy)) {
-            scheduler.await(counting.get(copy));
+            Report shared = scheduler.await(counting.get(copy));
+            if (shared.version() >= leastVersion) {
+                return shared;
+            }
         }
-        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        TableView view = copy.view();
+        Report report = new Report(0, 0);
+        if (view == null) {
+            return report;
+        }
+        CompletableFuture<Report> done = new CompletableFuture<>();
         counting.put(copy, done);
         try {
-            return count(copy, base, view);
+            Base base = Objects.requireNonNull(copy.held()).base().get();
+            report = copies.keepingFiles(copy, view, () -> new Report(view.version(), count(copy, base, view)));
+            return report;
         } finally {
             counting.remove(copy);
-            done.complete(true);
+            done.complete(report);
         }
     }
 
+    /** No compaction changes how many rows there are up to a layer. So only those above the newest known one are counted. */
     private long count(Copy copy, Base base, TableView view) {
-        // Runs outlive a replace, and then lie over other rows.
-        Map<KeyedFile, Long> known = base.version() == copy.countedBase ? copy.rowsAdded : Map.of();
-        Map<KeyedFile, Long> added = new HashMap<>();
-        List<OpenLayer> layers = view.layers();
-        for (int index = 0; index < layers.size() && !layers.get(index).kind().isOfFile(); index++) {
-            KeyedFile first = layers.get(index).files()[0];
-            Long count = known.get(first);
-            added.put(first, count != null ? count : added(copy.name, view.below(index), view.below(index + 1)));
+        Map<List<KeyedFile>, Long> known = copy.counted == null ? Map.of() : copy.counted.over(base);
+        List<List<KeyedFile>> layers = view.layers().stream()
+                .takeWhile(layer -> !layer.kind().isOfFile())
+                .map(layer -> List.of(layer.files()))
+                .toList();
+        long[] added = new long
+                [(int) layers.stream()
+                        .takeWhile(layer -> !known.containsKey(layer))
+                        .count()];
+        Tasks.forEach(
+                scheduler,
+                added.length,
+                LAYERS_AT_ONCE,
+                index -> added[index] = added(copy.name, view.below(index), view.below(index + 1)));
+        Map<List<KeyedFile>, Long> rowsUpTo = new HashMap<>(known);
+        long rows = added.length == layers.size()
+                ? base.file().rows()
+                : Objects.requireNonNull(known.get(layers.get(added.length)));
+        for (int index = added.length - 1; index >= 0; index--) {
+            rows += added[index];
+            rowsUpTo.put(layers.get(index), rows);
         }
-        copy.rowsAdded = added;
-        copy.countedBase = base.version();
-        return base.file().rows()
-                + added.values().stream().mapToLong(Long::longValue).sum();
+        rowsUpTo.keySet().retainAll(layers);
+        copy.counted = new Counted(base.version(), base.file().rows(), rowsUpTo);
+        return rows;
     }
 
     private long added(TableName table, TableView with, TableView without) {

@@ -8,10 +8,8 @@ import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Residence;
 import almanac.engine.task.Signal;
-import almanac.format.keyed.KeyedFile;
 import almanac.format.view.TableView;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One table on one serving node. Tasks write it; lookups on any thread read its volatile fields. */
@@ -66,11 +64,8 @@ public final class Copy {
     /** Null while no workflow runs. */
     PropagationWorkflow.@Nullable Step step;
 
-    /** What each layer adds to the count of rows, by its first file, as far as someone has asked. */
-    Map<KeyedFile, Long> rowsAdded = Map.of();
-
-    /** The version of the base over which {@link #rowsAdded} was counted. */
-    long countedBase;
+    /** Null until someone has asked. */
+    Census.@Nullable Counted counted;
 
     /** The newest version that this node passed on from another copy, or had before it lost its view. Its own answers mustn't go below. */
     public volatile long relayedVersion;
