@@ -2,6 +2,8 @@ package almanac.engine.upload;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.history.History;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
@@ -19,6 +21,7 @@ import almanac.format.keyed.Slice;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -48,13 +51,26 @@ record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryO
         Replacement counted = WholeFileChanges.counted(node, local, upload, table, sent, true);
         long removed = requireNonNull(counted.knownChanges()).removed();
         if (removed + named > most) {
-            checks.checkRemoved(table, removed + explaining(() -> moreAtBase(trail, sent)));
+            checks.checkRemoved(table, removed + explaining(() -> moreAtBase(trail, sent, most - removed)));
         }
         return counted;
     }
 
+    /** If the base has left the history, it may still be sure that they are no more than {@code allowed}. */
+    private long moreAtBase(List<Run> trail, Replacement sent, long allowed) {
+        try {
+            return moreAtBase(trail, sent, this::countAtBase);
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.VERSION_EXPIRED
+                    || moreAtBase(trail, sent, keys -> keys.list().size()) > allowed) {
+                throw e;
+            }
+            return allowed;
+        }
+    }
+
     /** How many more keys it takes out of the file at its base than out of the table's. Only named ones can differ. */
-    private long moreAtBase(List<Run> trail, Replacement sent) {
+    private long moreAtBase(List<Run> trail, Replacement sent, ToIntFunction<SomeKeys> atBase) {
         if (trail.isEmpty()) {
             return 0;
         }
@@ -68,7 +84,8 @@ record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryO
                         SomeKeys lacking = new SomeKeys(node, upload.table(), table, reader, Lane.BULK, slice, named)
                                 .lackingIn(sent.fileOver(table));
                         SomeKeys left = lacking.only(unsent.apply(lacking.list()));
-                        return countAtBase(left) - lacking.countIn(table.base().file());
+                        return atBase.applyAsInt(left)
+                                - lacking.countIn(table.base().file());
                     });
         }
         return more;

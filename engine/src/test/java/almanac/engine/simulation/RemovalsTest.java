@@ -9,6 +9,7 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.Settings;
+import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.UploadResult;
 import java.util.stream.IntStream;
@@ -47,6 +48,24 @@ class RemovalsTest {
             replace.finish();
 
             assertThat(scene.rows()).hasSize(rows + 3);
+        });
+    }
+
+    @Test
+    void fileThatLacksFewOfTheMergedKeysPassesAfterItsBaseHasLeftTheHistory() {
+        Scene.nightly(scene -> {
+            guarded(scene, 1000, 5);
+            long base = scene.snapshot().version();
+            Scene.OpenUpload replace = scene.open("", file(960, "new"));
+            scene.replace("mode=merge", lines("id,a", 930, 965, ",merged"));
+            scene.put("k1", "a=later");
+            while (scene.call(
+                    engine -> new History(engine.node()).recorded(engine.node().table(TABLE), base) != null)) {
+                scene.outside.sleep(1000);
+                scene.put("k1", "a=later");
+            }
+            replace.finish();
+            assertThat(scene.rows()).hasSize(965);
         });
     }
 
