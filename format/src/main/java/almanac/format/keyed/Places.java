@@ -69,6 +69,11 @@ public final class Places {
         if (length != Span.length(rightSpan)) {
             return false;
         }
-        return length <= 0 || Words.areEqual(left, Span.start(leftSpan), right, Span.start(rightSpan), length);
+        int from = Span.start(leftSpan);
+        int otherFrom = Span.start(rightSpan);
+        // Most values that differ do so in their last byte.
+        return length <= 0
+                || (left[from + length - 1] == right[otherFrom + length - 1]
+                        && Words.areEqual(left, from, right, otherFrom, length));
     }
 }

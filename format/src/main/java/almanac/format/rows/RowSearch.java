@@ -56,11 +56,30 @@ public final class RowSearch {
     public void expect(long[] hashes, int from, int to) {
         loadLines(hashes, from, to);
         for (int key = 0; key < to - from; key++) {
-            long position = candidate(hashes[from + key], 0);
-            frames[key] = position == NONE ? NONE : rows.frameOf(position);
-            offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
+            expectAt(key, candidate(hashes[from + key], 0));
         }
         loadRows(to - from);
+    }
+
+    /** Gives some hashes the position of the first row that may be theirs, or -1. */
+    void firstCandidates(long[] hashes, int from, int to, long[] positions) {
+        loadLines(hashes, from, to);
+        for (int key = from; key < to; key++) {
+            positions[key] = candidate(hashes[key], 0);
+        }
+    }
+
+    /** As {@link #expect}, for the {@link #firstCandidates} at some of these places. */
+    void expectAt(long[] positions, int[] places, int from, int to) {
+        for (int key = 0; key < to - from; key++) {
+            expectAt(key, positions[places[from + key]]);
+        }
+        loadRows(to - from);
+    }
+
+    private void expectAt(int key, long position) {
+        frames[key] = position == NONE ? NONE : rows.frameOf(position);
+        offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
     }
 
     /** As {@link #find}, for the expected key with that number. */
@@ -130,12 +149,7 @@ public final class RowSearch {
     void candidates(long[] hashes, int count, LongConsumer positions) {
         loadLines(hashes, 0, count);
         for (int key = 0; key < count; key++) {
-            int skipped = 0;
-            for (long position = candidate(hashes[key], 0);
-                    position != NONE;
-                    position = candidate(hashes[key], ++skipped)) {
-                positions.accept(position);
-            }
+            candidate(hashes[key], Integer.MAX_VALUE, positions);
         }
     }
 
@@ -196,6 +210,10 @@ public final class RowSearch {
 
     /** The position that the index has for a hash after so many others. */
     private long candidate(long hash, int skipped) {
+        return candidate(hash, skipped, null);
+    }
+
+    private long candidate(long hash, int skipped, @Nullable LongConsumer others) {
         int partition = layout.partition(hash);
         for (int number = layout.line(hash, index[partition]); ; number++) {
             index[partition].source().copy(index[partition].offsetOfLine(number), line, 0, IndexLayout.LINE_BYTES);
@@ -204,6 +222,9 @@ public final class RowSearch {
                 long position = layout.positionIn(line, 0, Integer.numberOfTrailingZeros(same), hash);
                 if (position >= 0 && skipped-- == 0) {
                     return position;
+                }
+                if (others != null && position >= 0) {
+                    others.accept(position);
                 }
             }
             if (!layout.isFull(line, 0)) {
