@@ -171,14 +171,9 @@ final class FrameComparison {
 
     private RowFile.Frames freshRows(Codec codec, List<Part> parts, List<CompareCall.Reply> replies, Packing packing) {
         RowPacker fresh = packing.packer();
-        int headBytes = call.encode().size();
         for (int part = 0; part < parts.size(); part++) {
             FramePart.addRows(
-                    parts.get(part).message(),
-                    headBytes,
-                    codec,
-                    replies.get(part).fresh(),
-                    fresh);
+                    parts.get(part).message(), codec, replies.get(part).fresh(), fresh);
         }
         return fresh.take();
     }

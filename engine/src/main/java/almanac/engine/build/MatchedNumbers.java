@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RunContainer;
 
 /** Gathers what a {@link RowMatcher} finds. One thread at a time. */
 final class MatchedNumbers implements RowMatcher.Matches {
@@ -38,20 +39,54 @@ final class MatchedNumbers implements RowMatcher.Matches {
     RoaringBitmap repeated() {
         long[] all = stretches.build().toArray();
         Arrays.sort(all);
-        RoaringBitmap rows = new RoaringBitmap();
+        Runs runs = new Runs(all.length);
         for (int next = 0; next < all.length; ) {
             long first = all[next] >>> (Integer.SIZE - 1);
             long end = first;
-            while (next < all.length && all[next] >>> (Integer.SIZE - 1) == end) {
-                end += all[next++] & Integer.MAX_VALUE;
+            // They overlap if a row was sent twice.
+            for (; next < all.length && all[next] >>> (Integer.SIZE - 1) <= end; next++) {
+                end = Math.max(end, (all[next] >>> (Integer.SIZE - 1)) + (all[next] & Integer.MAX_VALUE));
             }
-            if (end == first + 1) {
-                rows.add((int) first);
-            } else {
-                rows.add(first, end);
+            runs.add(first, end);
+        }
+        return runs.finish();
+    }
+
+    /** Makes a bitmap of stretches that come in order and don't touch. The library would search for the place of each. */
+    private static final class Runs {
+        private final RoaringBitmap rows = new RoaringBitmap();
+        /** Of the last container: each run's start, and its length less one. */
+        private final char[] runs;
+
+        private int count;
+        private char key;
+
+        Runs(int most) {
+            runs = new char[2 * most];
+        }
+
+        void add(long first, long end) {
+            for (long from = first; from < end; from = (from | Character.MAX_VALUE) + 1) {
+                if (from >>> Character.SIZE != key) {
+                    endContainer();
+                    key = (char) (from >>> Character.SIZE);
+                }
+                runs[count++] = (char) from;
+                runs[count++] = (char) (Math.min(end - 1, from | Character.MAX_VALUE) - from);
             }
         }
-        return rows;
+
+        RoaringBitmap finish() {
+            endContainer();
+            return rows;
+        }
+
+        private void endContainer() {
+            if (count > 0) {
+                rows.append(key, new RunContainer(Arrays.copyOf(runs, count), count / 2));
+                count = 0;
+            }
+        }
     }
 
     int[] strays() {

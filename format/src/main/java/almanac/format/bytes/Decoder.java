@@ -94,6 +94,10 @@ public final class Decoder {
         return List.copyOf(values);
     }
 
+    public byte[] array() {
+        return buffer;
+    }
+
     public int position() {
         return position;
     }

@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
  * Some stripes of a frame that isn't stored, on their way to a holder of those.
  *
  * @param codec as {@link Codecs#toBytes} gives it
- * @param ends where each of all the stripes ends in {@code rows}
- * @param rows packed, end to end, and then room for a word
+ * @param starts where each of all the stripes starts in {@code rows}, and then where the last ends
+ * @param rows the whole message, which ends with the packed rows and room for a word
  */
-public record FramePart(byte[] codec, int[] ends, byte[] rows) {
+public record FramePart(byte[] codec, int[] starts, byte[] rows) {
     public static FramePart of(PackedFrame frame, StripeSet stripes) {
         return decode(new Decoder(encode(new Encoder(), frame, stripes)));
     }
@@ -48,7 +48,12 @@ public record FramePart(byte[] codec, int[] ends, byte[] rows) {
     }
 
     public static FramePart decode(Decoder in) {
-        return new FramePart(in.bytes(), in.ints(), in.bytes());
+        byte[] codec = in.bytes();
+        int[] ends = in.ints();
+        int first = Span.start(in.span());
+        int[] starts = new int[ends.length + 1];
+        Arrays.setAll(starts, stripe -> first + (stripe == 0 ? 0 : ends[stripe - 1]));
+        return new FramePart(codec, starts, in.array());
     }
 
     /** Whether the frame has any row in those stripes. */
@@ -59,27 +64,19 @@ public record FramePart(byte[] codec, int[] ends, byte[] rows) {
                 .anyMatch(range -> reader.startOfStripe(in, range.first()) < reader.startOfStripe(in, range.end()));
     }
 
-    public int start(int stripe) {
-        return stripe == 0 ? 0 : ends[stripe - 1];
-    }
-
     /** The stripes that have rows. */
     public List<Integer> filled() {
         return IntStream.range(0, Stripes.COUNT)
-                .filter(stripe -> ends[stripe] > start(stripe))
+                .filter(stripe -> starts[stripe + 1] > starts[stripe])
                 .boxed()
                 .toList();
     }
 
-    /** Adds the rows at these offsets of the part that follows a message's head, given the frame's own codec. */
-    public static void addRows(byte[] message, int headBytes, Codec ofFrame, int[] offsets, RowPacker packer) {
-        Decoder in = new Decoder(message, headBytes);
-        in.span();
-        in.span();
-        int first = Span.start(in.span());
+    /** Adds the rows at these offsets of a message, given the frame's own codec. */
+    public static void addRows(byte[] message, Codec ofFrame, int[] offsets, RowPacker packer) {
         UnpackedRow row = new UnpackedRow();
         for (int offset : offsets) {
-            row.unpack(ofFrame, message, first + offset);
+            row.unpack(ofFrame, message, offset);
             packer.add(row.key(), row.cells());
         }
     }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
 
 /**
  * The rows of a row set that a difference may hide, as a bit for each stretch of positions. A row without its bit is sure to
@@ -106,11 +107,27 @@ public final class HiddenRows {
                 + Slice.bitsToSplit(layer.fileFor(stripe.firstHash()).bytes().byteSize(), SLICE_BYTES);
         for (Slice slice : stripe.split(sliceBits)) {
             MergeCursor at = MergeCursor.of(List.of(layer), rows.all().hash(), slice);
+            LongStream.Builder positions = LongStream.builder();
             for (int count = KEYS_PER_PASS; count == KEYS_PER_PASS; ) {
                 for (count = 0; count < KEYS_PER_PASS && at.next(); count++) {
                     hashes[count] = at.hash();
                 }
-                search.candidates(hashes, count, this::set);
+                search.candidates(hashes, count, positions);
+            }
+            set(positions.build().toArray());
+        }
+    }
+
+    /** An atomic write waits for its own cache miss, so their words are read first. */
+    private void set(long[] positions) {
+        for (int from = 0; from < positions.length; from += KEYS_PER_PASS) {
+            int to = Math.min(positions.length, from + KEYS_PER_PASS);
+            long allSet = 1;
+            for (int at = from; at < to; at++) {
+                allSet &= wordOf(positions[at]) >>> (positions[at] >>> shift);
+            }
+            for (int at = from; at < to && allSet == 0; at++) {
+                set(positions[at]);
             }
         }
     }

@@ -52,7 +52,8 @@ public final class UnpackedRow {
     }
 
     public boolean hasKeyOf(UnpackedRow other) {
-        return Arrays.equals(fields.bytes, 0, cellsStart(), other.fields.bytes, 0, other.cellsStart());
+        return cellsStart() == other.cellsStart()
+                && Words.areEqual(fields.bytes, 0, other.fields.bytes, 0, cellsStart());
     }
 
     Buffer cleared() {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowMatcher {
     private static final int ROWS_PER_PASS = PackedKeys.MAX_ROWS;
 
+    private static final int STRIPES_PER_PASS = 32;
     /** After so many rows on end that didn't follow the one before, a pass of them is searched for together. */
     private static final int MOST_STRAYS = 4;
 
@@ -102,15 +103,28 @@ public final class RowMatcher {
         List<Integer> stripes = part.filled();
         hidden.mark(requireNonNull(previous.rows()), previous.layers(), stripes);
         RowMatcher matcher = new RowMatcher(previous, hidden, part, matches);
-        stripes.forEach(matcher::matchStripe);
+        for (int next = 0; next < stripes.size(); next += STRIPES_PER_PASS) {
+            matcher.matchStripes(stripes.subList(next, Math.min(stripes.size(), next + STRIPES_PER_PASS)));
+        }
         matcher.settleDoubts();
         matcher.startOver(0);
         return matcher.isSameCodec ? null : matcher.previousCodec;
     }
 
+    /** Each begins with a search, so those are loaded together. */
+    private void matchStripes(List<Integer> stripes) {
+        long[] hashes = new long[stripes.size()];
+        for (int index = 0; index < hashes.length; index++) {
+            sent.unpack(codec, part.rows(), part.starts()[stripes.get(index)]);
+            hashes[index] = sent.hash(hash);
+        }
+        search.expect(hashes, 0, hashes.length);
+        stripes.forEach(this::matchStripe);
+    }
+
     private void matchStripe(int stripe) {
         cursor.enter(stripe);
-        for (int at = part.start(stripe), to = part.ends()[stripe]; at < to; ) {
+        for (int at = part.starts()[stripe], to = part.starts()[stripe + 1]; at < to; ) {
             at = strays > MOST_STRAYS ? matchStrays(at, to) : matchNext(at, to);
         }
     }

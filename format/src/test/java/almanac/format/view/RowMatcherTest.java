@@ -89,7 +89,6 @@ class RowMatcherTest {
             Predicate<List<String>> isRepeat = row -> row.equals(standing.get(row.getFirst()));
             FramePart.addRows(
                     FramePart.encode(new Encoder(), frame, StripeSet.ALL),
-                    0,
                     frame.frame().codec(),
                     heard.kept.build().toArray(),
                     packer);
