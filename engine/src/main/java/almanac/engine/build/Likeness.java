@@ -2,13 +2,16 @@ package almanac.engine.build;
 
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.DifferenceRoom;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.storage.FileRows;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
+import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
+import almanac.format.rows.NumberedRows;
 import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
@@ -144,7 +147,26 @@ public final class Likeness {
         long others = sample.entrySet().stream()
                 .filter(row -> !Arrays.equals(row.getValue(), old.get(row.getKey())))
                 .count();
-        return 100 * others <= (long) sample.size() * node.sizes().differencePercent();
+        if (100 * others > (long) sample.size() * node.sizes().differencePercent()) {
+            return false;
+        }
+        if (DifferenceRoom.areLookupsDear(source.file()) && isShuffled(source, List.copyOf(sample.keySet()))) {
+            whyWhole = "its rows are in another order than the last one's";
+            return false;
+        }
+        return true;
+    }
+
+    private boolean isShuffled(FileRows.Source source, List<Key> sample) {
+        boolean[] isShuffled = {false};
+        Tasks.attempt("sample the order", () -> {
+            NumberedRows rows = node.fileRows()
+                    .findNumbered(
+                            source,
+                            Keys.of(sample.size(), index -> sample.get(index).bytes()));
+            isShuffled[0] = rows.areScattered();
+        });
+        return isShuffled[0];
     }
 
     /** The rest of the file is saved whole. */

@@ -6,6 +6,7 @@ import almanac.format.bytes.Words;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NumberedRows(Rows rows) {
     private static final int KEYS_PER_PASS = 128;
+    private static final int NEAR_ROWS = 1 << 16;
 
     /** Of as many of the first keys as have about so many bytes of rows, and of one at least. */
     public static NumberedRows find(IndexedRows rows, Keys keys, int maxBytes) {
@@ -47,6 +49,18 @@ public record NumberedRows(Rows rows) {
     /** -1 if the key has no row. */
     public long number(int index) {
         return rows.found(index) ? Words.get(rows.bytes(), rows.start(index)) : -1;
+    }
+
+    /** Whether over a third of the rows that were found don't come soon after the one before. */
+    public boolean areScattered() {
+        long[] found = IntStream.range(0, count())
+                .filter(rows::found)
+                .mapToLong(this::number)
+                .toArray();
+        long jumps = IntStream.range(1, found.length)
+                .filter(row -> found[row] < found[row - 1] || found[row] > found[row - 1] + NEAR_ROWS)
+                .count();
+        return 3 * jumps > found.length;
     }
 
     public byte @Nullable [] cells(int index) {

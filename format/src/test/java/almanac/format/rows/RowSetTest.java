@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.format.AnyRows;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.KeyHash;
+import almanac.format.cells.Keys;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Records;
 import almanac.format.keyed.Slice;
 import almanac.format.view.StandingRows;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +55,30 @@ class RowSetTest {
         }
 
         assertAgrees(chunks, new Loaded(chunks, 1, 0));
+    }
+
+    @Example
+    void sampleOfAFrameShowsWhetherItsRowsAreInAnotherOrder() {
+        var chunks = chunks(60_000, 20_000, row -> List.of("key" + row, "v"));
+        Loaded loaded = new Loaded(chunks, 7, 0);
+        List<List<String>> rows =
+                new ArrayList<>(chunks.stream().flatMap(List::stream).toList());
+        rows.removeIf(row -> row.getFirst().endsWith("7"));
+
+        assertThat(sampleOf(rows.subList(17_000, 50_000), loaded).areScattered())
+                .isFalse();
+        Collections.shuffle(rows, new SplittableRandom(1));
+        assertThat(sampleOf(rows.subList(17_000, 50_000), loaded).areScattered())
+                .isTrue();
+    }
+
+    private static NumberedRows sampleOf(List<List<String>> rows, Loaded previous) {
+        RowPacker packer = previous.packing().packer();
+        packer.add(AnyRows.chunk(rows));
+        List<List<String>> sample =
+                AnyRows.of(each -> packer.take().frames().getFirst().sample(48, each));
+        return NumberedRows.find(
+                previous.rows, Keys.of(sample.stream().map(List::getFirst).toList()), Integer.MAX_VALUE);
     }
 
     @Example
