@@ -91,7 +91,7 @@ public final class Arrivals implements AutoCloseable {
 
     /** For a file that comes in one request. */
     public HeldDifference holdDifference(Node node, Outbox outbox, KeyHash hash, long mostBytes) {
-        HeldDifference next = new HeldDifference(node, outbox, hash, mostBytes);
+        HeldDifference next = new HeldDifference(node, previous, outbox, hash, mostBytes);
         releases.add(next::close);
         held = next;
         return next;

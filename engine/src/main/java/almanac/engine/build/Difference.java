@@ -23,9 +23,8 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.view.Overlay;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -45,13 +44,16 @@ import org.roaringbitmap.RoaringBitmap;
 final class Difference {
     private static final int AT_ONCE = 32;
 
+    /** The files of the keys that are gone are made beside the others, if that takes at most this part of the spare memory. */
+    private static final int GONE_SHARE = 4;
+
     private static final int GONE_AT_ONCE = 32 << 10;
     private static final int SORTED_SLICE_BYTES = 256 << 10;
     private static final byte[] NO_CELLS = new byte[0];
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, NO_CELLS);
 
     /** @param rows the uploaded file's distinct keys */
-    record Result(Run run, FileChanges changes, long rows) {}
+    record Result(Run run, FileChanges changes, long rows, SentAgain sentAgain) {}
 
     private final Node node;
     private final NumberedFile previous;
@@ -76,6 +78,7 @@ final class Difference {
     private final LongAdder keptWithoutNumber = new LongAdder();
 
     private final LongAdder changed = new LongAdder();
+    private final SentAgain sentAgain = new SentAgain();
 
     /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. {@code sorted} has all the rows, if it is given. */
     Difference(
@@ -114,33 +117,35 @@ final class Difference {
      * @param isCountSure whether the previous file's count tells how many of its rows are gone
      */
     Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
-        RecordSorter gone = sorterFor(
-                node, previous.hash(), bytesOf(previous.file(), previous.file().rows() - shared()) / 2);
+        long goneBytes = bytesOf(previous.file(), previous.file().rows() - shared()) / 2;
+        RecordSorter gone = sorterFor(node, previous.hash(), goneBytes);
         // With the replaced rows known, those that are gone can be named while the new ones are sorted.
         CompletableFuture<Long> early = knowsReplaced ? node.scheduler().spawn(() -> findGoneWithNumbers(gone)) : null;
+        CompletableFuture<Run> earlyDeletes = null;
         Run inserts;
         try {
             SortedRows.addAll(node, unsorted, previous.hash(), duplicates, fresh, spareBytes);
+            if (early != null
+                    && unnumbered.areAllListed()
+                    && Workspace.PARTITION_COPIES * goneBytes <= spareBytes / GONE_SHARE) {
+                earlyDeletes = node.scheduler().spawn(() -> {
+                    node.await(early);
+                    return deletes(gone, /* seeksUnnumbered= */ true, objects, onSaved);
+                });
+            }
             inserts = runOf(fresh, objects, onSaved, knowsReplaced ? this::sift : this::compare);
         } finally {
-            if (early != null) {
-                node.await(early.handle((_, _) -> true));
-            }
+            Stream.of(early, earlyDeletes)
+                    .filter(Objects::nonNull)
+                    .forEach(work -> node.await(work.handle((_, _) -> true)));
         }
         long shared = shared();
         long lacking = previous.file().rows() - shared;
         long found = early != null ? node.await(early) : isCountSure && lacking == 0 ? 0 : findGoneWithNumbers(gone);
-        // Rows without a number are searched only if the count shows that one of them is gone.
-        if (!isCountSure || found < lacking) {
-            int bits = Math.max(fresh.bits(), unnumbered.bits());
-            inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone));
-        }
-        Run deletes = runOf(
-                gone,
-                objects,
-                onSaved,
-                (slice, out) -> compute(() -> gone.visit(
-                        slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED))));
+        // Unless they are listed, rows without a number are searched only if the count shows that one of them is gone.
+        Run deletes = earlyDeletes != null
+                ? node.await(earlyDeletes)
+                : deletes(gone, !isCountSure || found < lacking, objects, onSaved);
         Run run = new Run(inserts.inserts(), deletes.deletes(), 0);
         if (isCountSure && run.deletes().rows() != lacking) {
             throw new IllegalStateException(
@@ -148,7 +153,28 @@ final class Difference {
         }
         long added = run.inserts().rows() - changed.sum();
         return new Result(
-                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
+                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added, sentAgain);
+    }
+
+    /** Does the work of {@link #write} on a slice of some new rows, and keeps nothing. It takes twice as long while its code is cold. */
+    static void practise(Node node, PreviousFile.Open previous, RecordSorter rows, Slice slice) {
+        RunBuffer out = new RunBuffer();
+        new Difference(node, previous, new Repeats(), Duplicates.REFUSE, RowSet.EMPTY, rows, 0).sift(slice, out);
+        node.compute(() -> out.take(slice.bits()));
+    }
+
+    private Run deletes(RecordSorter gone, boolean seeksUnnumbered, ObjectWriter objects, Consumer<FileRef> onSaved) {
+        int bits = Math.max(fresh.bits(), unnumbered.bits());
+        inParallel(seeksUnnumbered ? 1 << bits : 0, index -> {
+            Slice slice = new Slice(bits, index);
+            add(unnumbered.lackingAmong(fresh.around(slice), slice), gone);
+        });
+        return runOf(
+                gone,
+                objects,
+                onSaved,
+                (slice, out) -> compute(() -> gone.visit(
+                        slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED))));
     }
 
     /** How many keys both files are known to have so far. */
@@ -220,6 +246,9 @@ final class Difference {
                 } else if (hasRemovedRepeats) {
                     repeats.countAsNew(number);
                 }
+                if (number >= 0 && !isUnchanged[index] && repeats.isMerged(number)) {
+                    sentAgain.add(keys.get(index), cells.get(index));
+                }
             });
             compute(() -> {
                 for (int index = 0; index < isUnchanged.length; index++) {
@@ -263,6 +292,9 @@ final class Difference {
     }
 
     private void add(List<Key> keys, RecordSorter gone) {
+        if (keys.isEmpty()) {
+            return;
+        }
         compute(() -> {
             Encoder records = new Encoder();
             keys.forEach(key -> Records.write(key.bytes(), NO_CELLS, records));
@@ -310,21 +342,6 @@ final class Difference {
             }
         });
         return standing;
-    }
-
-    private List<Key> goneWithoutNumber(Slice slice) {
-        Stream<Key> standing = unnumbered.in(slice);
-        return node.compute(() -> {
-            Set<Key> gone = new LinkedHashSet<>(standing.toList());
-            long[] hashes = gone.stream().mapToLong(Key::hash).sorted().toArray();
-            for (Records sent = fresh.around(slice); !gone.isEmpty() && sent.next(); ) {
-                long hash = sent.hash(previous.hash());
-                if (Arrays.binarySearch(hashes, hash) >= 0) {
-                    gone.remove(new Key(hash, sent.key()));
-                }
-            }
-            return List.copyOf(gone);
-        });
     }
 
     private void inParallel(int count, IntConsumer work) {

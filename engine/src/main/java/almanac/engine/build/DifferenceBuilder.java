@@ -65,6 +65,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                 });
         Difference.Result result = workshop.inTurn(
                 bytes, () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
+        result.sentAgain().check(node, upload, table);
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())
                 ? null

@@ -3,10 +3,12 @@ package almanac.engine.build;
 import almanac.engine.admit.Workspace;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Received;
+import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.RecordSorter;
+import almanac.format.keyed.Slice;
 import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * not written down, and its new rows are sorted as they come, while the {@link Outbox} has room for that. Tasks only.
  */
 public final class HeldDifference implements AutoCloseable {
+    /** It practises when the new rows reach this part of the most that it sorts, and again at twice as many. */
+    private static final int PRACTICE_SHARE = 8;
+
+    private static final int PRACTICE_BITS = 2;
+
     private final Node node;
+    private final PreviousFile previous;
     private final Outbox outbox;
     private final KeyHash hash;
     private final long mostBytes;
@@ -30,9 +38,11 @@ public final class HeldDifference implements AutoCloseable {
     private boolean hasBegun;
     private long sorterBytes;
     private long rowSetId;
+    private int practices;
 
     /** @param mostBytes of new rows' records that it sorts */
-    HeldDifference(Node node, Outbox outbox, KeyHash hash, long mostBytes) {
+    HeldDifference(Node node, PreviousFile previous, Outbox outbox, KeyHash hash, long mostBytes) {
+        this.previous = previous;
         this.node = node;
         this.outbox = outbox;
         this.hash = hash;
@@ -73,6 +83,20 @@ public final class HeldDifference implements AutoCloseable {
             chunk.fresh().frames().forEach(frame -> frame.read(target::addAll));
             return true;
         }));
+        if (practices < 2 && sorterBytes >= Workspace.sorterBytes(mostBytes / PRACTICE_SHARE) << practices) {
+            Slice slice = new Slice(Math.min(PRACTICE_BITS + practices++, target.bits()), 0);
+            node.scheduler()
+                    .start(
+                            "practise a difference",
+                            () -> Tasks.attempt("practise a difference", () -> practise(target, slice)));
+        }
+    }
+
+    private void practise(RecordSorter rows, Slice slice) {
+        PreviousFile.Open open = previous.openedAhead();
+        if (open != null && sorter != null) {
+            Difference.practise(node, open, node.compute(() -> rows.copyOf(slice)), slice);
+        }
     }
 
     /** Stands for the file of its {@link #repeats}, and can't be read as one. */

@@ -13,6 +13,7 @@ import almanac.format.cells.KeyHash;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.OpenLayer;
 import almanac.format.keyed.Value;
 import almanac.format.rows.DuplicateList;
@@ -26,10 +27,8 @@ import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
 import almanac.format.view.StandingRows;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,28 +103,24 @@ public final class NumberedFile implements AutoCloseable {
         }
     }
 
-    /** Those of the keys that its row files lack. */
-    List<Key> withoutNumber(List<Key> keys) {
-        return lackingIn(keys, source);
-    }
-
-    /** The same, but it fails sooner than have a builder open the row files. */
-    List<Key> withoutNumberIfHeld(List<Key> keys) {
-        return lackingIn(keys, new FileRows.Source(source.table(), source.seed(), file(), /* mayOpen= */ false));
-    }
-
-    private List<Key> lackingIn(List<Key> keys, FileRows.Source asked) {
+    /** Those of the keys that its row files lack. Unless it {@code mayOpen}, it fails sooner than have a builder open those. */
+    KeyBatch withoutNumber(KeyBatch keys, boolean mayOpen) {
         if (!file().hasRowFiles()) {
             return keys;
         }
-        List<Key> lacking = new ArrayList<>();
-        for (int next = 0; next < keys.size(); ) {
-            List<Key> some = keys.subList(next, Math.min(keys.size(), next + KEYS_AT_ONCE));
-            Rows rows = node.fileRows().findFirst(asked, node.compute(() -> joined(some)), Lane.BULK);
-            IntStream.range(0, rows.count())
-                    .filter(index -> !rows.found(index))
-                    .forEach(index -> lacking.add(some.get(index)));
+        FileRows.Source asked = new FileRows.Source(source.table(), source.seed(), file(), mayOpen);
+        KeyBatch lacking = new KeyBatch(0);
+        for (int next = 0, atOnce = keys.count(); next < keys.count(); ) {
+            int from = next;
+            int to = Math.min(keys.count(), from + atOnce);
+            Rows rows = node.fileRows().findFirst(asked, node.compute(() -> keys.keys(from, to)), Lane.BULK);
+            for (int index = 0; index < rows.count(); index++) {
+                if (!rows.found(index)) {
+                    lacking.add(keys, from + index);
+                }
+            }
             next += rows.count();
+            atOnce = 2 * rows.count();
         }
         return lacking;
     }

@@ -84,6 +84,13 @@ public final class PreviousFile implements AutoCloseable {
                 }));
     }
 
+    /** Null unless {@link #openAhead} succeeds. */
+    @Nullable
+    Open openedAhead() {
+        node.await(ahead);
+        return open;
+    }
+
     /** With all of its row files. The caller closes it. */
     LocalTables.Local openWhole(Table table) {
         return tables.open(table.schema(), table.hash(), table.base().file().stack());

@@ -45,7 +45,7 @@ public final class Rebaser {
     private static final Logger LOG = LoggerFactory.getLogger(Rebaser.class);
     private static final long LOGGED_MILLIS = 100;
 
-    /** Up to so many slices of edits, a round of one partition is done here sooner than by a holder. */
+    /** Up to so many slices of edits and differences, a round of one partition is done here sooner than by a holder. */
     private static final int FEW_SLICES = 2;
 
     private static final long PRACTISED_KEYS = 1_000_000;
@@ -329,6 +329,10 @@ public final class Rebaser {
             this.batches = batches(round.table());
             this.storedBelow = round.soFar().report().storedBelow();
             long bytes = Run.bytes(round.runs()) + Run.bytes(round.soFar().seen());
+            // Each key would take two reads of the store for each difference.
+            bytes += replacement.merged() != null
+                    ? 0
+                    : Run.bytes(replacement.fileOver(round.table()).differences());
             if (partitionBits > 0
                     || (objects != null
                             && bytes > (long) FEW_SLICES * node.sizes().sliceBytes())) {

@@ -199,18 +199,43 @@ class DifferencesTest {
         });
     }
 
-    @Test
-    @KnownBug("duplicate-behind-a-merge")
-    void mergeOfAKeyDoesNotHideItsDifferingRows() {
+    @ParameterizedTest
+    @ValueSource(strings = {"k6,merged,", "k6,,true"})
+    void mergeOfAKeyDoesNotHideItsDifferingRows(String merged) {
+        Scene.nightly(scene -> assertRefused(
+                ErrorCode.DUPLICATE_KEY, () -> sendAgainBeforeMerges(scene, "k6,other", merged, "k7,later,")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k6,merged,", "k6,,true"})
+    void equalRowsOnBothSidesOfAMergeAreNoDuplicate(String merged) {
         Scene.nightly(scene -> {
             List<String> rows = first(scene, ROWS);
             scene.auditor.stop();
             long id = open(scene);
-            putPart(scene, id, 1, Stream.concat(rows.stream(), Stream.of("k6,other")));
-            scene.replace("mode=merge", "id,a", "k6,merged");
-
-            assertRefused(ErrorCode.DUPLICATE_KEY, () -> commit(scene, id, 1));
+            putPart(scene, id, 1, rows.stream());
+            scene.replace("mode=merge&delete_column=gone", "id,a,gone", merged);
+            scene.replace("mode=merge", "id,a", "k7,later");
+            scene.outside.sleep(200);
+            putPart(scene, id, 2, Stream.of("k6," + VALUE));
+            assertThat(commit(scene, id, 2).rows()).isEqualTo(ROWS);
         });
+    }
+
+    @Test
+    @KnownBug("duplicate-behind-a-merge")
+    void mergeThatBringsOneOfAKeysDifferingRowsDoesNotHideTheOther() {
+        Scene.nightly(scene ->
+                assertRefused(ErrorCode.DUPLICATE_KEY, () -> sendAgainBeforeMerges(scene, "k6,other", "k6,other,")));
+    }
+
+    private static void sendAgainBeforeMerges(Scene scene, String again, String... merged) {
+        List<String> rows = first(scene, ROWS);
+        scene.auditor.stop();
+        long id = open(scene);
+        putPart(scene, id, 1, Stream.concat(rows.stream(), Stream.of(again)));
+        Stream.of(merged).forEach(row -> scene.replace("mode=merge&delete_column=gone", "id,a,gone", row));
+        commit(scene, id, 1);
     }
 
     @Test

@@ -57,6 +57,25 @@ public final class KeyBatch {
         return new Keys(Arrays.copyOfRange(array(), offset, start(to)), some);
     }
 
+    /** The place of a key, or -1. */
+    public int indexOf(long hash, byte[] key, int from, int length) {
+        int index = 0;
+        for (int high = count; index < high; ) {
+            int middle = (index + high) >>> 1;
+            if (Long.compareUnsigned(hashes[middle], hash) < 0) {
+                index = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        for (; index < count && hashes[index] == hash; index++) {
+            if (Arrays.equals(array(), start(index), ends[index], key, from, from + length)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
     /** The first key from one on that lies beyond the slice. */
     public int endOf(Slice slice, int from) {
         int low = from;

@@ -130,6 +130,10 @@ public final class MergeCursor {
     /** Adds the current key to a batch, and its value to that batch's values. */
     public void copyTo(KeyBatch keys, Values values) {
         copyValue(values, keys.count());
+        copyTo(keys);
+    }
+
+    public void copyTo(KeyBatch keys) {
         keys.add(current.hash, bytes(), current.keyStart, current.valueStart - current.keyStart);
     }
 

@@ -48,6 +48,18 @@ public final class RecordSorter {
         }
     }
 
+    /** One with only those of its records so far that are in a slice of at most its bits. Other threads may be adding. */
+    public RecordSorter copyOf(Slice slice) {
+        RecordSorter copy = new RecordSorter(hash, bits);
+        for (Slice part : slice.split(bits)) {
+            Encoder records = slices[part.index()];
+            synchronized (records) {
+                copy.slices[part.index()].raw(records.array(), 0, records.size());
+            }
+        }
+        return copy;
+    }
+
     /** The slice has at most as many bits as the sorter. */
     public void visit(Slice slice, Choice choice, Visitor visitor) {
         slice.split(bits).forEach(part -> visit(slices[part.index()], choice, visitor));
