@@ -69,7 +69,10 @@ record DoubleFaults(Scene scene) {
         new Faults(scene).make(Kind.KILL_MOST, nodes.subList(0, Math.max(2, 3 * nodes.size() / 4)));
     }
 
-    /** All copies restart, and must then answer from their own disks. */
+    /**
+     * All copies restart, and must then answer from their own disks. Those that die with the store have had no time to keep their
+     * newest edits, so they may refuse instead, but not go back.
+     */
     void restartCopyInOutage() throws IOException, InterruptedException {
         LocalCluster local = scene.local();
         List<Node> down =
@@ -78,11 +81,15 @@ record DoubleFaults(Scene scene) {
         serving.removeAll(down);
         long start = scene.nowMicros();
         local.kill(down);
-        // Some node must live on with the whole map, and the copies need a moment to see that the store is down.
+        // Some node must live on with the whole map.
         boolean hasLender = !down.containsAll(local.cluster().withRole("commit"));
         List<Node> restarted = hasLender || serving.isEmpty() ? serving : List.of(scene.pick(serving));
         long borrowed = local.countLogLines("serve", BORROWED);
-        scene.sleep(6000, 8000);
+        boolean atOnce = scene.random().nextBoolean();
+        if (!atOnce) {
+            scene.sleep(6000, 8000);
+        }
+        long killed = scene.nowMicros();
         local.kill(restarted);
         for (Node node : restarted) {
             local.start(node);
@@ -97,7 +104,8 @@ record DoubleFaults(Scene scene) {
         scene.sleep(5000, 6000);
         long loaded = scene.nowMicros();
         scene.sleep(6000, 10_000);
-        if (hasLender) {
+        scene.note(atOnce ? "restart-at-outage" : "restart-later-in-outage", restarted, killed);
+        if (hasLender && !(atOnce && down.getFirst().roles().contains("store"))) {
             scene.note("restarted-in-outage", restarted, loaded);
         }
         for (Node node : down) {
