@@ -29,8 +29,7 @@ def patch(name, *changes):
 
 large = "upload.plan() instanceof UploadPlan.Replace && work.replacement().file().rows() > 2e6"
 patch("Receiver", ("compared.finish();", lap("parsed", "rows > 2e6"), lap("compared", "rows > 2e6")))
-patch("Difference", ("Run inserts;", lap("begun"), ""), ("inserts = runOf(", lap("sorted"), ""), ("long shared = shared();", lap("changed"), ""),
-      ("Run deletes = runOf(", lap("gone"), ""))
+patch("Difference", ("Run inserts;", lap("begun"), ""), ("inserts = runOf(", lap("sorted"), ""), ("long shared = shared();", lap("changed"), ""))
 patch("UploadWorkflow", ("Prepared work = staged(built);", lap("built", large.replace("work.replacement()", "built")), lap("staged", large)),
       ("work = withHeadStart(withinRemovals(work));", "", lap("head", large)),
       ("checkKept(work.table(), work.replacement(), work.rebased());", lap("rebased", large), lap("kept", large)),

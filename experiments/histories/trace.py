@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs `bench replace` on 1,000 tables, and prints for each replace where its time went. Patch the checkout with laps.py first.
 
-usage: [LOAD=OPTIONS] [PROFILE=1] [WINDOW=SECONDS] trace.py OPTION...
+usage: [LOAD=OPTIONS] [PROFILE=1] [WINDOW=SECONDS] [WITHOUT=SWITCH,...] trace.py OPTION...
 With WINDOW=1 it lays each second's latencies beside a serving node's heap, and says where its event loops stood still.
+WITHOUT names one of switches.py for each replace after the first.
 With PROFILE=1 it adds the hottest methods of that node and of the builder.
 """
 import collections, csv, datetime, glob, os, re, shutil, subprocess, sys, tempfile, threading, time
@@ -13,7 +14,7 @@ folder = tempfile.mkdtemp()
 copies = "/dev/shm/" + os.path.basename(folder)
 os.mkdir(copies)
 window, profiles = os.environ.get("WINDOW", "10"), os.environ.get("PROFILE")
-options = f" -Xlog:gc,gc+heap,safepoint:file={folder}/gc-%p.log:timemillis:filecount=0"
+options = f" -Dswitches={folder} -Xlog:gc,gc+heap,safepoint:file={folder}/gc-%p.log:timemillis:filecount=0"
 if profiles:
     options += " -XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints -XX:StartFlightRecording:settings=none,+jdk.ExecutionSample#enabled=true,+jdk.ExecutionSample#period=10ms"
 names = ("ALMANAC_SERVE_JAVA_OPTIONS", "ALMANAC_BUILD_JAVA_OPTIONS")
@@ -54,6 +55,10 @@ for line in bench.stdout:
     if found := re.search(r"sent in ([\d.]+) s.*live at ([\d.]+) s; edits rebased (\d+)", line):
         start = now() - float(found[2])
         replaces.append((start, start + float(found[1]), now(), found[3]))
+        for switch in glob.glob(folder + "/without-*"):
+            os.remove(switch)
+        for switch in os.environ.get("WITHOUT", "").split(",")[len(replaces) - 1:len(replaces)]:
+            open(f"{folder}/without-{switch}", "w").close()
     if profiles and found and len(replaces) == wanted:
         for dump in [subprocess.Popen([nodes[node][1] + "/jcmd", nodes[node][0], "JFR.dump", f"filename={folder}/{node}.jfr"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for node in ("serve-1", "build-1")]:
             dump.wait()
@@ -80,7 +85,7 @@ for log in glob.glob(folder + "/*/build-1/node.log"):
     print(*(line[line.index("stored whole"):] for line in open(log) if "stored whole" in line and "differs" not in line), end="")
 print(*(re.sub(r" +", " ", line[11:]) for line in lines if window != "1" and re.match(r"p99s +(lookup|edit vis|gen)", line) or "standing" in line or line.startswith("errors")), sep="; ")
 print("wrote", *re.findall(r"([\d.]+%) of the file", "\n".join(lines)), "steal", *re.findall(r"steal ([\d.]+)", "\n".join(lines)))
-print(*[re.sub(r" w0\.\d| CPU s", "", line) for line in lines if re.match("(sent|tail) ", line)][-int(os.environ.get("PHASES_SHOWN", 2)):], sep="\n")
+print(*[re.sub(r" w0\.\d| CPU s| (client|commit|pointer|store|build/(cut|join|store|engine))[^;]*;?", "", line) for line in lines if re.match("(sent|tail) ", line)][-int(os.environ.get("PHASES_SHOWN", 2)):], sep="\n")
 if window == "1" and replaces:
     log = open(f"{folder}/gc-{nodes['serve-1'][0]}.log").read()
     heaps = [(int(at) / 1000, size) for at, size in re.findall(r"\[(\d+)ms\].* Capacity: +\d+M \(\d+%\) +\d+M \(\d+%\) +\d+M \(\d+%\) +(\d+)M", log)]
