@@ -5,7 +5,6 @@ import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderRoute {
     static final long GIVE_UP_MILLIS = 3000;
     private static final long TICK_MILLIS = 25;
+    private static final long SILENT_NANOS = TimeUnit.MILLISECONDS.toNanos(MemberCalls.ANSWER_MILLIS);
     /** Longer than the feed holds a call that has no news. */
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Feed.HOLD_MILLIS + 100);
 
@@ -61,7 +61,7 @@ final class LeaderRoute {
     private final Contacts members;
     private final MemberCalls calls;
     private final Set<Call> open = new LinkedHashSet<>();
-    private final Set<Path> beingAsked = new HashSet<>();
+    private final Map<Path, Long> askedAtNanos = new HashMap<>();
     /** The members that last answered as followers of some leader. */
     private final Set<NodeConfig> followers = new LinkedHashSet<>();
     /** Those that have failed to answer since the last tick. */
@@ -73,6 +73,7 @@ final class LeaderRoute {
     private long ticks;
     private long eagerUntilNanos = System.nanoTime();
     private long heardNanos;
+    private long usualAnswerNanos;
     private int ticksUntilSearch;
 
     LeaderRoute(Contacts members, MemberCalls calls) {
@@ -158,15 +159,25 @@ final class LeaderRoute {
     }
 
     private void ask(NodeConfig member) {
-        askOn(new Path(member, null));
+        Path direct = new Path(member, null);
+        long now = System.nanoTime();
+        if (now - askedAtNanos.getOrDefault(direct, now) > SILENT_NANOS + 4 * usualAnswerNanos) {
+            noteDirectAnswer(member, null);
+        }
+        askOn(direct);
     }
 
     private void askOn(Path path) {
-        if (beingAsked.add(path)) {
-            post(path, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
+        long startNanos = System.nanoTime();
+        if (askedAtNanos.putIfAbsent(path, startNanos) == null) {
+            // A starved member would spend its time on new connections, and on answers for which nobody waits.
+            post(path, Wire.REPORT, MemberCalls.EMPTY, path.way() == null ? GIVE_UP_MILLIS : MemberCalls.ANSWER_MILLIS)
                     .map(Report::read)
                     .onComplete(answer -> {
-                        beingAsked.remove(path);
+                        askedAtNanos.remove(path);
+                        if (answer.succeeded()) {
+                            usualAnswerNanos += (System.nanoTime() - startNanos - usualAnswerNanos) / 4;
+                        }
                         if (path.way() == null) {
                             noteDirectAnswer(path.member(), answer.result());
                         } else if (answer.failed()) {

@@ -32,7 +32,7 @@ final class LeaderWatch {
      * When a change of voters fails or races, Ratis can drop its sender to a voter, and makes none for the rest of the
      * term. A new term has them all.
      */
-    void stepDownIfAVoterGetsNothing() throws IOException {
+    void stepDownIfAVoterGetsNothing(long slack) throws IOException {
         List<RaftPeerId> fed = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
                 .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
                 .toList();
@@ -46,7 +46,7 @@ final class LeaderWatch {
         wasLacking = lacks;
         if (!stillLacks) {
             allFedAtNanos = now;
-        } else if (now - allFedAtNanos > TimeUnit.MILLISECONDS.toNanos(patienceMillis)) {
+        } else if (now - allFedAtNanos > TimeUnit.MILLISECONDS.toNanos(slack * patienceMillis)) {
             allFedAtNanos = now;
             LOG.warn("pointer member {} steps down: it has stopped sending to a voter", server.getId());
             server.transferLeadershipAsync(new TransferLeadershipRequest(

@@ -156,6 +156,7 @@ final class Member implements AutoCloseable {
     /** Any thread. */
     void setSlow(boolean isSlow) {
         slow = isSlow;
+        LockSupport.unpark(thread);
     }
 
     @Nullable
@@ -208,7 +209,7 @@ final class Member implements AutoCloseable {
                 run == null ? 0 : run.term(),
                 run != null && run.leads(),
                 run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
-                run != null && slow,
+                run != null && (slow || succession.isStarved()),
                 now.forced(),
                 now.invited(),
                 turn,
@@ -496,7 +497,7 @@ final class Member implements AutoCloseable {
             skipAhead(run, census.furthestAhead().get());
             return;
         }
-        if (progress.isStuck(census, run.hasEntriesToApply())) {
+        if (progress.isStuck(census, run.hasEntriesToApply(), succession.slack())) {
             LOG.warn("pointer member {} starts Ratis anew: a majority runs, yet it applies nothing", node.id());
             stopToResume(run);
             if (promises != null) {
@@ -505,7 +506,7 @@ final class Member implements AutoCloseable {
             return;
         }
         run.lengthenFirstElection();
-        run.watch().stepDownIfAVoterGetsNothing();
+        run.watch().stepDownIfAVoterGetsNothing(succession.slack());
         checkCaughtUp(run);
         if (!run.wantedVoters().contains(node.id()) || (slow && census.hasPromptSuccessor(run.wantedVoters()))) {
             handOver();

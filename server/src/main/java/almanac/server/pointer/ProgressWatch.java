@@ -32,8 +32,8 @@ final class ProgressWatch {
         checkedAtNanos = System.nanoTime();
     }
 
-    /** Its patience doubles each time that it says so in vain, so that a group that is merely slow gets to finish. */
-    boolean isStuck(Census census, boolean hasEntriesToApply) {
+    /** Its patience doubles each time that it says so in vain, so that a group that is merely slow gets to finish. See also {@link Succession#slack}. */
+    boolean isStuck(Census census, boolean hasEntriesToApply, long slack) {
         long now = System.nanoTime();
         // A pause of this process is no time in which it could have got on.
         long passedNanos = Math.min(now - checkedAtNanos, 2 * electionNanos);
@@ -57,7 +57,7 @@ final class ProgressWatch {
                         .orElse(true);
         stalledNanos = hasWork && census.selfIsInRunningQuorum() ? stalledNanos + passedNanos : 0;
         int elections = hasSeenLeader && census.leader().isEmpty() ? ELECTIONS_WITHOUT_LEADER : ELECTIONS_OTHERWISE;
-        if (stalledNanos < (elections * electionNanos) << doublings) {
+        if (stalledNanos < (slack * elections * electionNanos) << doublings) {
             return false;
         }
         doublings = Math.min(doublings + 1, MOST_DOUBLINGS);

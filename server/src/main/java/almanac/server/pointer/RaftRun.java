@@ -104,6 +104,7 @@ final class RaftRun implements AutoCloseable {
         this.watch = new LeaderWatch(server, division, settings);
         this.diskWatch = new DiskWatch(server, division, settings);
         diskWatch.start();
+        timers().setWaitAfterSteppingDown(2 * settings.electionMillis());
         this.startedNanos = System.nanoTime();
     }
 
@@ -292,6 +293,10 @@ final class RaftRun implements AutoCloseable {
     void lengthenFirstElection() {
         settings.lengthenFirstElection(
                 server.getProperties(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos));
+    }
+
+    RatisTimers timers() {
+        return new RatisTimers(division);
     }
 
     LeaderWatch watch() {

@@ -36,12 +36,12 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
 
         Rpc.setTimeoutMin(properties, millis(electionMillis));
-        // This is how long a candidate may wait for its votes, and a leader for its followers. Starved members need
-        // that,
-        // and it slows no failover, which the Succession begins.
+        // It slows no failover, which the Succession begins. That also lengthens it for starved members.
         Rpc.setTimeoutMax(properties, millis(electionMillis * LONGEST_TIMEOUT_FACTOR));
         Rpc.setFirstElectionTimeoutMax(properties, millis(electionMillis * 3 / 2));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 2));
+        // A leader would step down after a pause this long, even if nobody has taken its place. See RatisTimers.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
         // By default a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(10_000));

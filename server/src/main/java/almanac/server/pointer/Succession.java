@@ -27,6 +27,11 @@ final class Succession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final int LOOKS_IN_AN_ELECTION = 15;
 
+    /** A vote crosses three threads, and each may meet a pause. */
+    private static final int PAUSES_IN_AN_ELECTION = 3;
+
+    private static final int MOST_SLACK = 10;
+
     /** Counts recent terms. Where one election follows another, all members are slow, and a silent leader gets more time. */
     static final class Unrest {
         private static final long RECENT_MILLIS = 20_000;
@@ -50,6 +55,9 @@ final class Succession implements AutoCloseable {
     private final long electionMillis;
     private final long lookMillis;
     private final Unrest unrest = new Unrest();
+    private final Pauses pauses = new Pauses();
+    private volatile long pauseMillis;
+    private volatile long slack = 1;
     private volatile boolean closed;
 
     Succession(
@@ -75,9 +83,25 @@ final class Succession implements AutoCloseable {
                 } catch (IOException | RuntimeException e) {
                     LOG.debug("Ratis is closing, or changing its role", e);
                 }
+                long dueMillis = nowMillis() + lookMillis;
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(lookMillis));
+                pauseMillis = pauses.after(nowMillis() - dueMillis, nowMillis());
             }
         });
+    }
+
+    /** How many times as long as usual to wait for other members: more after several elections, and while this process is starved. Any thread. */
+    long slack() {
+        return slack;
+    }
+
+    /** Such a member is no better a leader than a slow one. Any thread. */
+    boolean isStarved() {
+        return pauseMillis > electionMillis / 2;
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** An idle leader speaks twice in an election's time. One whose port is closed is dead, and gets no more than that. */
@@ -86,7 +110,11 @@ final class Succession implements AutoCloseable {
         String leader = running.followedLeader();
         Silence own = running.silence();
         List<String> voters = running.voters();
-        long elections = unrest.after(own.term(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        long elections = unrest.after(own.term(), nowMillis());
+        slack = Math.clamp(Math.max(elections, PAUSES_IN_AN_ELECTION * pauseMillis / electionMillis), 1, MOST_SLACK);
+        running.timers()
+                .setLongestTimeout(
+                        electionMillis * Math.max(RaftSettings.LONGEST_TIMEOUT_FACTOR, PAUSES_IN_AN_ELECTION * slack));
         if (leader == null || own.millis() < heartbeatMillis || !voters.contains(own.id())) {
             return;
         }
@@ -95,9 +123,9 @@ final class Succession implements AutoCloseable {
                 .collect(Collectors.toMap(NodeConfig::id, calls::silence));
         var _ = CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new))
                 .exceptionally(_ -> null)
-                .completeOnTimeout(null, 2 * lookMillis, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(null, 2 * lookMillis * slack, TimeUnit.MILLISECONDS)
                 .join();
-        long patienceMillis = isRefused(asked.get(leader)) ? heartbeatMillis : electionMillis * Math.max(1, elections);
+        long patienceMillis = isRefused(asked.get(leader)) ? heartbeatMillis : electionMillis * slack;
         List<Silence> others = asked.values().stream()
                 .filter(answer -> answer.state() == CompletableFuture.State.SUCCESS)
                 .map(CompletableFuture::resultNow)

@@ -13,10 +13,10 @@ class ProgressWatchTest {
         ProgressWatch watch = new ProgressWatch(new RaftSettings(1, 0, 0));
         for (int poll = 0; poll < 100; poll++) {
             Thread.sleep(2);
-            assertThat(watch.isStuck(leaderless(poll / 5), false)).isFalse();
+            assertThat(watch.isStuck(leaderless(poll / 5), false, 1)).isFalse();
         }
 
-        PointerGroup.await("it is stuck", () -> watch.isStuck(leaderless(100), false));
+        PointerGroup.await("it is stuck", () -> watch.isStuck(leaderless(100), false, 1));
     }
 
     private static Census leaderless(long term) {

@@ -20,6 +20,16 @@ class SuccessionTest {
     }
 
     @Test
+    void onlyRepeatedPausesCountAndOnlyForAWhile() {
+        Pauses pauses = new Pauses();
+
+        assertThat(pauses.after(5000, 5000)).isZero();
+        assertThat(pauses.after(800, 6000)).isEqualTo(800);
+        assertThat(pauses.after(1, 7000)).isEqualTo(800);
+        assertThat(pauses.after(1, 20_000)).isZero();
+    }
+
+    @Test
     void onlyTheDesertedFollowerWithTheLongestLogStands() {
         Silence shorter = silent("a", 300, 7);
         Silence longer = silent("b", 300, 8);
