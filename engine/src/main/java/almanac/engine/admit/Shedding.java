@@ -1,7 +1,5 @@
 package almanac.engine.admit;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,8 +20,7 @@ public final class Shedding {
     private final int narrowest;
     private final int widest;
     private final LongSupplier clockMillis;
-    private final Map<String, Integer> byTenant = new HashMap<>();
-    private int inHand;
+    private final InHand inHand = new InHand();
     private double limit;
     private long givenUpAtMillis;
 
@@ -39,16 +36,11 @@ public final class Shedding {
         if (limit < widest && clockMillis.getAsLong() - givenUpAtMillis > CALM_MILLIS) {
             limit = widest;
         }
-        if (limit < widest && inHand >= limit && byTenant.getOrDefault(tenant, 0) > limit / (byTenant.size() + 1)) {
-            throw Budget.tooMany("This node has more such requests than it can answer in time. Wait, and try again.");
-        }
-        byTenant.merge(tenant, 1, Integer::sum);
-        inHand++;
+        inHand.add(tenant, limit < widest ? limit : Double.POSITIVE_INFINITY);
     }
 
     public synchronized void end(String tenant, boolean wasGivenUp) {
-        byTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
-        inHand--;
+        inHand.remove(tenant);
         if (wasGivenUp) {
             givenUpAtMillis = clockMillis.getAsLong();
         }
@@ -58,6 +50,6 @@ public final class Shedding {
 
     /** Whether it pays to look for each request's client, which delays the request. However many are in hand, it doesn't until one has been given up. */
     public synchronized boolean isStrained() {
-        return (inHand > narrowest && limit < widest) || limit < widest / 4.0;
+        return (inHand.count() > narrowest && limit < widest) || limit < widest / 4.0;
     }
 }
