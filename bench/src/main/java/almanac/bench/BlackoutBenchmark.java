@@ -31,9 +31,16 @@ final class BlackoutBenchmark extends UnderLoad {
             description = "How long the load goes on once all are ready. Default: ${DEFAULT-VALUE}.")
     int watchSeconds = 30;
 
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            converter = Count.Positive.class,
+            description = "How often. The figures are of the worst. Default: ${DEFAULT-VALUE}.")
+    int rounds = 1;
+
     private @Nullable Testbed testbed;
-    private double readySeconds;
-    private int firstWindow;
+    private double worstReadySeconds;
+    private double worstOutsideSeconds;
 
     BlackoutBenchmark() {
         super(10_000_000, 0);
@@ -61,17 +68,25 @@ final class BlackoutBenchmark extends UnderLoad {
 
     @Override
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {
-        readySeconds = requireNonNull(testbed).killAndRestart();
-        firstWindow = timings.windows().size();
-        report.line("ready", "after %.1f s; CPU s since each process began: %s", readySeconds, run.usage.cpu());
-        report.errors("until then", run.model.findings);
-        Thread.sleep(Duration.ofSeconds(watchSeconds));
+        for (int round = 0; round < rounds; round++) {
+            double readySeconds = requireNonNull(testbed).killAndRestart();
+            int firstWindow = timings.windows().size();
+            report.line("ready", "after %.1f s; CPU s since each process began: %s", readySeconds, run.usage.cpu());
+            report.errors("until then", run.model.findings);
+            Thread.sleep(Duration.ofSeconds(watchSeconds));
+            judge(readySeconds, firstWindow, timings, report);
+        }
     }
 
     @Override
     void conclude(Timings timings, Report report) {
+        report.figure("outside_guards_seconds", worstOutsideSeconds);
+        report.figure("ready_seconds", worstReadySeconds);
+    }
+
+    private void judge(double readySeconds, int firstWindow, Timings timings, Report report) {
         List<Timings.Window> windows =
-                timings.windows().subList(firstWindow, timings.windows().size());
+                timings.windows().stream().skip(firstWindow).toList();
         double seconds = 0;
         for (int index = 0; index < windows.size() && !isCalm(windows.subList(index, windows.size())); index++) {
             Timings.Window window = windows.get(index);
@@ -91,8 +106,8 @@ final class BlackoutBenchmark extends UnderLoad {
                 READY_SECONDS,
                 seconds,
                 GUARDS_SECONDS);
-        report.figure("outside_guards_seconds", seconds);
-        report.figure("ready_seconds", readySeconds);
+        worstReadySeconds = Math.max(worstReadySeconds, readySeconds);
+        worstOutsideSeconds = Math.max(worstOutsideSeconds, seconds);
     }
 
     private static boolean isCalm(List<Timings.Window> windows) {

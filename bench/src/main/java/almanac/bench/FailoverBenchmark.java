@@ -30,7 +30,8 @@ final class FailoverBenchmark extends UnderLoad {
     @SuppressWarnings("IdentifierName")
     enum Fault {
         kill,
-        freeze
+        freeze,
+        slow
     }
 
     /** A leader and a follower are pointer nodes. */
@@ -49,7 +50,8 @@ final class FailoverBenchmark extends UnderLoad {
             split = ",",
             paramLabel = "FAULT",
             defaultValue = "kill,freeze",
-            description = "SIGKILL and a restart, or SIGSTOP and SIGCONT. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "SIGKILL and a restart, SIGSTOP and SIGCONT, or slow to run for 5 ms in each 50. Default: ${DEFAULT-VALUE}.")
     List<Fault> faults = List.of();
 
     @Option(
@@ -152,8 +154,15 @@ final class FailoverBenchmark extends UnderLoad {
         }
         // As the client library does, lookups go to the other copies meanwhile.
         run.placement.avoid(id);
-        signal(id, fault == Fault.kill ? "KILL" : "STOP");
-        Thread.sleep(Duration.ofSeconds(outageSeconds));
+        if (fault == Fault.slow) {
+            signal(
+                    id,
+                    "for turn in $(seq " + 20 * outageSeconds
+                            + "); do kill -STOP $0; sleep 0.045; kill -CONT $0; sleep 0.004; done");
+        } else {
+            signal(id, fault == Fault.kill ? "kill -KILL $0" : "kill -STOP $0");
+            Thread.sleep(Duration.ofSeconds(outageSeconds));
+        }
         if (duringReplace) {
             double seconds = resultOf(replacing).live();
             worstSlowdown = Double.isNaN(worstSlowdown)
@@ -165,7 +174,7 @@ final class FailoverBenchmark extends UnderLoad {
 
         long returnNanos = System.nanoTime();
         if (fault == Fault.freeze) {
-            signal(id, "CONT");
+            signal(id, "kill -CONT $0");
         }
         local.start(id);
         double readySeconds = secondsSince(returnNanos);
@@ -221,17 +230,17 @@ final class FailoverBenchmark extends UnderLoad {
                 .orElseThrow(() -> new BenchException("no pointer node says it is a " + victim));
     }
 
-    /** Java itself can't send SIGSTOP. */
-    private void signal(String id, String name) throws IOException, InterruptedException {
+    /** Java itself can't send SIGSTOP. The script gets the process's id as $0. */
+    private void signal(String id, String script) throws IOException, InterruptedException {
         long process = requireNonNull(nodes)
                 .process(id)
                 .orElseThrow(() -> new BenchException(id + " has stopped by itself"))
                 .pid();
-        if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + process)
+        if (new ProcessBuilder("sh", "-c", script, Long.toString(process))
                         .start()
                         .waitFor()
                 != 0) {
-            throw new BenchException("could not send SIG" + name + " to " + id);
+            throw new BenchException("could not send a signal to " + id);
         }
     }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests the way the Java client does by default. One that fails, or has no answer for half a second, is also
- * sent to another node, and the first gets no more until it answers a health probe, and then few at first. Use it
- * only on its loop.
+ * sent to another node, and the first gets no more until it answers a health probe, and then few at first. One that is just in a line
+ * that moves is left there. Use it only on its loop.
  */
 final class HedgingNodes {
     private static final long FIRST_PATIENCE_MILLIS = 500;
@@ -28,12 +28,19 @@ final class HedgingNodes {
 
     private static final double EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    private static final int RECENT_SAVES = 64;
+
+    private record Saves(long lastNanos, long slowestNanos) {
+        static final Saves NONE = new Saves(0, 0);
+    }
+
     private final EventLoop loop;
     private final List<HttpNode> nodes;
     private final Findings findings;
     private final Set<HttpNode> suspects = new HashSet<>();
     private final Set<HttpNode> away = new HashSet<>();
     private final Map<HttpNode, Long> backAtNanos = new HashMap<>();
+    private final Map<HttpNode, Saves> saves = new HashMap<>();
     private int turn;
 
     HedgingNodes(EventLoop loop, List<NodeConfig> nodes, Credentials credentials, Findings findings) {
@@ -71,6 +78,22 @@ final class HedgingNodes {
         Long sinceNanos = backAtNanos.get(node);
         double eased = sinceNanos == null ? 1 : (System.nanoTime() - sinceNanos) / EASING_NANOS;
         return ThreadLocalRandom.current().nextDouble() > eased * eased;
+    }
+
+    private void noteSaved(HttpNode node, long sentNanos) {
+        long now = System.nanoTime();
+        long slowest = saves.getOrDefault(node, Saves.NONE).slowestNanos();
+        saves.put(node, new Saves(now, Math.max(now - sentNanos, slowest - slowest / RECENT_SAVES)));
+        if (!away.contains(node)) {
+            suspects.remove(node);
+        }
+    }
+
+    private boolean isWorkingOff(HttpNode node, long sentNanos) {
+        long now = System.nanoTime();
+        Saves recent = saves.getOrDefault(node, Saves.NONE);
+        return now - recent.lastNanos() < TimeUnit.MILLISECONDS.toNanos(FIRST_PATIENCE_MILLIS)
+                && now - sentNanos < 2 * recent.slowestNanos();
     }
 
     private void suspect(HttpNode node) {
@@ -111,12 +134,19 @@ final class HedgingNodes {
         }
 
         void attempt(HttpNode node) {
-            plan(() -> silent(node), patienceMillis);
+            long sentNanos = System.nanoTime();
+            plan(() -> silent(node, sentNanos), patienceMillis);
             if (!open.add(node)) {
                 return;
             }
             node.send(request, reply -> {
                 open.remove(node);
+                if (reply.isFromSlowNode()) {
+                    backAtNanos.put(node, System.nanoTime());
+                    saves.remove(node);
+                } else if (reply.isSuccess()) {
+                    noteSaved(node, sentNanos);
+                }
                 if (done) {
                     return;
                 }
@@ -141,8 +171,10 @@ final class HedgingNodes {
             }
         }
 
-        private void silent(HttpNode node) {
-            if (!done) {
+        private void silent(HttpNode node, long sentNanos) {
+            if (isWorkingOff(node, sentNanos)) {
+                plan(() -> silent(node, sentNanos), patienceMillis / 2);
+            } else if (!done) {
                 findings.error("edit silent");
                 suspect(node);
                 patienceMillis *= 2;

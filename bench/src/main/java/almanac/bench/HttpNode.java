@@ -117,7 +117,8 @@ final class HttpNode {
             Reply reply = new Reply(
                     response.status().code(),
                     ByteBufUtil.getBytes(response.content()),
-                    response.headers().get("Almanac-Committer"));
+                    response.headers().get("Almanac-Committer"),
+                    response.headers().contains("Almanac-Slow"));
             end(context.channel(), reply, HttpUtil.isKeepAlive(response));
         }
 

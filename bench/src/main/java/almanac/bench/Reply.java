@@ -8,10 +8,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
-/** An HTTP reply. Status 0 stands for none, and then the body gives the cause. An edit's names its committer's URL. */
-record Reply(int status, byte[] body, @Nullable String committer) {
+/** An HTTP reply. Status 0 stands for none, and then the body gives the cause. An edit's names its committer's URL, and says if the node is slow. */
+record Reply(int status, byte[] body, @Nullable String committer, boolean isFromSlowNode) {
     Reply(int status, byte[] body) {
-        this(status, body, null);
+        this(status, body, null, false);
     }
 
     static Reply none(Object cause) {

@@ -136,8 +136,10 @@ final class Exchange {
     private void send(long now) {
         endResending();
         if (!open.isEmpty()) {
-            open.forEach(silent -> silent.node().suspect());
-            isResending = transport.resends(call).tryTake(call.table());
+            if (open.stream().noneMatch(this::isInLine)) {
+                open.forEach(silent -> silent.node().suspect());
+                isResending = transport.resends(call).tryTake(call.table());
+            }
             if (!isResending) {
                 nextAttemptNanos = now + ThreadLocalRandom.current().nextLong(patienceNanos / 2, patienceNanos);
                 return;
@@ -145,6 +147,14 @@ final class Exchange {
             patienceNanos *= 2;
         }
         beginAttempt(now);
+    }
+
+    private boolean isInLine(Attempt attempt) {
+        return call.edited() != null
+                && attempt.node()
+                        .isWorkingOff(
+                                attempt.sentAtNanos(),
+                                transport.options().patience().toNanos());
     }
 
     private void beginAttempt(long now) {
@@ -231,6 +241,11 @@ final class Exchange {
                                     : "No reply from " + attempt.node().url() + ": " + cause),
                     0);
             return null;
+        }
+        if (response.headers().firstValue("Almanac-Slow").isPresent()) {
+            attempt.node().noteSlow();
+        } else if (response.isSuccess() && call.edited() != null) {
+            attempt.node().noteSaved(System.nanoTime() - attempt.sentAtNanos());
         }
         if (response.isSuccess()) {
             return call.isStreamed() ? response.watching(attempt.node(), patienceNanos) : response;

@@ -21,11 +21,15 @@ final class HttpNode {
 
     private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    private static final int RECENT_SAVES = 64;
+
     private final Connections http;
     private final URI url;
     private final AtomicLong probedAtNanos = new AtomicLong(System.nanoTime() - PROBE_GAP_NANOS);
     private volatile long heardAtNanos = System.nanoTime();
     private volatile long backAtNanos = System.nanoTime() - EASING_NANOS;
+    private volatile long savedAtNanos;
+    private volatile long slowestSaveNanos;
     private volatile boolean suspect;
     private volatile boolean away;
 
@@ -47,6 +51,29 @@ final class HttpNode {
     void noteAway() {
         away = true;
         suspect = true;
+    }
+
+    /** An edit that it has saved took so long. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // A lost update only shifts an estimate.
+    void noteSaved(long nanos) {
+        savedAtNanos = System.nanoTime();
+        slowestSaveNanos = Math.max(nanos, slowestSaveNanos - slowestSaveNanos / RECENT_SAVES);
+        suspect = away;
+    }
+
+    /**
+     * Whether an edit that it has had since then is just in line: the node is saving others, which took about as long. Sending such edits
+     * elsewhere too would only lengthen the line, until every edit is late.
+     */
+    boolean isWorkingOff(long sinceNanos, long patienceNanos) {
+        long now = System.nanoTime();
+        return now - savedAtNanos < patienceNanos && now - sinceNanos < 2 * slowestSaveNanos;
+    }
+
+    /** For a node that says that it is slow. It {@link #sitsOut} like a new one, and the few calls that it gets show when it is well. */
+    void noteSlow() {
+        backAtNanos = System.nanoTime();
+        slowestSaveNanos = 0;
     }
 
     boolean isSuspect() {

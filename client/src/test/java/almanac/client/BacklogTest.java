@@ -103,6 +103,25 @@ class BacklogTest {
         }
     }
 
+    @Test
+    void editIsNotSentAgainWhileItsNodeSavesOthersThatTookAsLong() {
+        Duration hour = Duration.ofHours(1);
+        HttpNode busy = new HttpNode(new Connections(null), node.url());
+        long sentNanos = System.nanoTime() - 3 * hour.toNanos();
+        assertThat(busy.isWorkingOff(sentNanos, hour.toNanos())).isFalse();
+
+        busy.suspect();
+        busy.noteSaved(2 * hour.toNanos());
+
+        assertThat(busy.isSuspect()).isFalse();
+        assertThat(busy.isWorkingOff(sentNanos, hour.toNanos())).isTrue();
+        assertThat(busy.isWorkingOff(sentNanos, 0)).as("once it is silent").isFalse();
+        IntStream.range(0, 100).forEach(edit -> busy.noteSaved(1));
+        assertThat(busy.isWorkingOff(sentNanos, hour.toNanos()))
+                .as("once others pass it")
+                .isFalse();
+    }
+
     private static ResendTurns takeAllTurnsOfWrites(Transport transport) {
         ResendTurns turns = transport.resends(Call.write("PUT", "/"));
         for (int turn = 0; turn < ResendTurns.AT_ONCE; turn++) {

@@ -124,6 +124,21 @@ class RetriesTest {
     }
 
     @Test
+    void nodeThatSaysItIsSlowGetsFewCalls() {
+        FakeHttpNode slow = new FakeHttpNode(request -> SAVED.with("Almanac-Slow", "true"));
+        Answer naming = SAVED.with("Almanac-Committer", slow.url().toString());
+        nodes.addAll(List.of(slow, new FakeHttpNode(request -> naming)));
+        Table table = Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", PATIENT)
+                .table("acme/prices");
+
+        for (int edit = 0; edit < 40; edit++) {
+            table.delete("a");
+        }
+
+        assertThat(slow.requests).hasSizeBetween(1, 17);
+    }
+
+    @Test
     void committerThatTheUserDidNotNameGetsNoCalls() {
         try (FakeHttpNode stranger = new FakeHttpNode(request -> SAVED)) {
             Table table = answering(

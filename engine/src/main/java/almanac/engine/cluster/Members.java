@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -94,6 +95,7 @@ public final class Members {
     private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
 
     private final Detours detours;
+    private final Stalls stalls;
     private final Pace pace;
     private final Set<String> slow = ConcurrentHashMap.newKeySet();
     /** Since when each builder has been cut off while another was not. */
@@ -106,6 +108,7 @@ public final class Members {
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> percentages = new ConcurrentHashMap<>();
     private final Signal alerted = new Signal();
+    private final Signal committerIsFit = new Signal();
     private boolean isWatching;
     private long alertUntilMillis = Long.MIN_VALUE;
 
@@ -113,7 +116,8 @@ public final class Members {
         this.scheduler = scheduler;
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
-        this.pace = new Pace(scheduler);
+        this.stalls = new Stalls(scheduler, calls);
+        this.pace = new Pace(scheduler, stalls);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -126,6 +130,7 @@ public final class Members {
             percentages.put(leaving.node(), LEAVING);
             return true;
         });
+        stalls.answerOthers();
         // In a cold start, pings would only take processor time from the pointer service.
         scheduler.start("watch", () -> {
             while (!self.hasStarted()) {
@@ -133,13 +138,21 @@ public final class Members {
             }
             isWatching = true;
             watch();
-            pace.watch(this::alike);
+            pace.watch(
+                    this::alike,
+                    () -> with(Role.COMMIT).contains(calls.self())
+                            || with(Role.POINTER).contains(calls.self()));
         });
     }
 
     /** Gives how long a synced write takes now, which counts toward this node's being {@linkplain #isSlow slow}. */
     public void watchDisk(LongSupplier millis) {
         pace.watchDisk(millis);
+    }
+
+    /** The one listener is told whenever this node turns {@linkplain #isSlow slow}, or well. It must not wait. */
+    public void onSlowness(Consumer<Boolean> listener) {
+        pace.onChange(listener);
     }
 
     /** Takes in a new list of nodes. A newcomer counts as down until it has answered. Tasks only. */
@@ -255,6 +268,16 @@ public final class Members {
         return with(Role.COMMIT).stream().anyMatch(node -> !node.equals(self) && percentage(node) == ALL);
     }
 
+    /** Whether any can be expected to save a write. One that is stopping still does. */
+    public boolean isAnyCommitterFit() {
+        return with(Role.COMMIT).stream().anyMatch(node -> isReachable(node) && percentage(node) != CUT_OFF);
+    }
+
+    /** Returns whether there is one. Tasks only. */
+    public boolean awaitFitCommitter(long mostMillis) {
+        return committerIsFit.awaitUntil(scheduler, this::isAnyCommitterFit, mostMillis);
+    }
+
     /** Tells every node that this one is stopping, and waits a little for them to have heard. Tasks only. */
     public void announceLeaving(String self) {
         CompletableFuture<?>[] told = all().stream()
@@ -296,9 +319,9 @@ public final class Members {
         return scheduler.await(untilDown(node, node, reply));
     }
 
-    /** As {@link #call} without the wait, for a node that seems alive. Tasks only. */
+    /** As {@link #call} without the wait, for a node that seems alive. It also gives up on a committer that turns slow beside a prompt one. Tasks only. */
     public <R> CompletableFuture<R> callLive(String node, Call<R> call, long timeoutMillis) {
-        return untilDown(node, node, send(node, call, timeoutMillis));
+        return untilDown(briskly(node), node, send(node, call, timeoutMillis));
     }
 
     private <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
@@ -318,6 +341,11 @@ public final class Members {
         return "round to " + node;
     }
 
+    /** What those of {@link #callLive} wait for. */
+    private static String briskly(String node) {
+        return "briskly to " + node;
+    }
+
     private <R> CompletableFuture<R> untilDown(String link, String node, CompletableFuture<R> reply) {
         Runnable giveUp = () -> reply.completeExceptionally(silent(node));
         Set<Runnable> waiting = whenDown.computeIfAbsent(link, _ -> Collections.synchronizedSet(new LinkedHashSet<>()));
@@ -327,7 +355,12 @@ public final class Members {
     }
 
     private void giveUpCallsTo(String node) {
-        List.copyOf(whenDown.getOrDefault(node, Set.of())).forEach(Runnable::run);
+        giveUpCallsOn(node);
+        giveUpCallsOn(briskly(node));
+    }
+
+    private void giveUpCallsOn(String link) {
+        List.copyOf(whenDown.getOrDefault(link, Set.of())).forEach(Runnable::run);
     }
 
     private static AlmanacException silent(String node) {
@@ -351,14 +384,16 @@ public final class Members {
     private void watchWhileMember(String node, long pauseMillis) {
         BooleanSupplier isUrgent = () -> isAlert() && with(Role.COMMIT).contains(node);
         while (byRole.values().stream().anyMatch(nodes -> nodes.contains(node))
-                || !whenDown.getOrDefault(node, Set.of()).isEmpty()) {
+                || Stream.of(node, briskly(node))
+                        .anyMatch(link -> !whenDown.getOrDefault(link, Set.of()).isEmpty())) {
             scheduler.troubles().attempt("ping", node, () -> ping(node));
             scheduler.sleep(COMMITTER_PAUSE_MILLIS);
             alerted.awaitUntil(scheduler, isUrgent, pauseMillis - COMMITTER_PAUSE_MILLIS);
         }
         watched.remove(node);
         whenDown.remove(node);
-        giveUpCallsTo(roundabout(node));
+        whenDown.remove(briskly(node));
+        giveUpCallsOn(roundabout(node));
         whenDown.remove(roundabout(node));
         percentages.remove(node);
         slow.remove(node);
@@ -418,7 +453,10 @@ public final class Members {
             detours.seek(node, liveBesides(node));
         }
         if (percentage == 0 && detours.wayTo(node) == null) {
-            giveUpCallsTo(roundabout(node));
+            giveUpCallsOn(roundabout(node));
+        }
+        if (isAnyCommitterFit()) {
+            committerIsFit.raise();
         }
         noteWhetherCutOff(node);
         notePace(node, reply.orElse(null), endMillis.get() - sentMillis);
@@ -431,7 +469,9 @@ public final class Members {
             pace.heard(node, health.delayMillis(), roundTripMillis);
         }
         if (health != null && health.slow()) {
-            slow.add(node);
+            if (slow.add(node) && !isPromptAmong(node, with(Role.COMMIT))) {
+                giveUpCallsOn(briskly(node));
+            }
         } else if (health != null) {
             slow.remove(node);
         }

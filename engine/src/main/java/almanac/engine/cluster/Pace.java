@@ -4,7 +4,10 @@ import almanac.engine.port.Scheduler;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -13,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether this node is slow. Its <em>delay</em> is how late its tasks wake, plus the queue on its best link and a part of its disk's delay. It is
  * slow when the part of that which isn't its own work is long, and far longer than its peers' whole delay.
+ * That takes seconds to tell, so where edits wait for the node, one late wake also has it look for {@link Stalls}.
  * The node says so itself, so that all agree on who has which work.
  */
 final class Pace {
@@ -41,6 +45,7 @@ final class Pace {
     private record Peer(long delayMillis, long roundTripMillis, long bestRoundTripMillis) {}
 
     private final Scheduler scheduler;
+    private final Stalls stalls;
     private final long[] samples = new long[SAMPLES];
     private final long[] holdUps = new long[SAMPLES];
     private final Map<String, Peer> peers = new HashMap<>();
@@ -51,15 +56,18 @@ final class Pace {
     private long agreedAtMillis;
 
     private long recoveredAtMillis = Long.MIN_VALUE / 2;
+    private long nextTrialMillis = Long.MIN_VALUE;
     private volatile boolean slow;
+    private volatile Consumer<Boolean> listener = _ -> {};
     private volatile LongSupplier diskMillis = () -> 0;
 
-    Pace(Scheduler scheduler) {
+    Pace(Scheduler scheduler, Stalls stalls) {
+        this.stalls = stalls;
         this.scheduler = scheduler;
     }
 
     /** Never returns. {@code alike} gives the nodes with which to compare. */
-    void watch(Supplier<Collection<String>> alike) {
+    void watch(Supplier<Collection<String>> alike, BooleanSupplier holdsUpEdits) {
         agreedAtMillis = scheduler.monotonicMillis();
         for (long count = 0; ; count++) {
             // Uneven, so as not to fall into step with whatever holds the node up.
@@ -73,12 +81,17 @@ final class Pace {
             holdUps[(int) (count % SAMPLES)] = outsideMillis + ownMillis / OWN_QUEUE_DISCOUNT;
             delayMillis = median(samples.clone());
             heldUpMillis = median(holdUps.clone());
-            judge(alike.get().stream()
-                    .filter(peers::containsKey)
-                    .map(peers::get)
-                    .mapToLong(Peer::delayMillis)
-                    .toArray());
+            List<String> others =
+                    alike.get().stream().filter(peers::containsKey).toList();
+            judge(others.stream().map(peers::get).mapToLong(Peer::delayMillis).toArray());
+            if (!slow && firedMillis - dueMillis > SLOW_MILLIS / 4 && holdsUpEdits.getAsBoolean()) {
+                lookForStalls(others);
+            }
         }
+    }
+
+    void onChange(Consumer<Boolean> listener) {
+        this.listener = listener;
     }
 
     void watchDisk(LongSupplier millis) {
@@ -122,12 +135,26 @@ final class Pace {
         if (slow ? heldUpMillis > limitMillis / 2 : heldUpMillis <= limitMillis) {
             agreedAtMillis = now;
         } else if (now - agreedAtMillis > (slow ? probationMillis : PATIENCE_MILLIS)) {
-            agreedAtMillis = now;
-            change(now);
+            change(now, "it is usually " + delayMillis + " ms late");
         }
     }
 
-    private void change(long now) {
+    /** Where all are stalled, it asks the others only now and then. */
+    private void lookForStalls(List<String> others) {
+        if (scheduler.monotonicMillis() < nextTrialMillis || others.isEmpty() || !stalls.isStalled()) {
+            return;
+        }
+        if (stalls.isStalledBeside(others)) {
+            // Its earlier samples must not count toward its being well again.
+            Arrays.fill(holdUps, SLOW_MILLIS);
+            change(scheduler.monotonicMillis(), "it stands still for most of the time");
+        } else {
+            nextTrialMillis = scheduler.monotonicMillis() + PATIENCE_MILLIS / 2;
+        }
+    }
+
+    private void change(long now, String whySlow) {
+        agreedAtMillis = now;
         if (slow) {
             recoveredAtMillis = now;
             LOG.info("This node is no longer slow, and takes its work back");
@@ -135,9 +162,10 @@ final class Pace {
             probationMillis = now - recoveredAtMillis < SOON_MILLIS
                     ? Math.min(2 * probationMillis, LONGEST_PROBATION_MILLIS)
                     : FIRST_PROBATION_MILLIS;
-            LOG.info("This node is slow, and leaves its work to others: it is usually {} ms late", delayMillis);
+            LOG.info("This node is slow, and leaves its work to others: {}", whySlow);
         }
         slow = !slow;
+        listener.accept(slow);
     }
 
     private static long median(long[] values) {

@@ -101,7 +101,18 @@ public final class Writes {
                         "No committer confirmed the write in time. Retry it with the same Idempotency-Key.");
             }
             failed.add(committer);
+            if (awaitEndOfOutage(deadline)) {
+                failed.clear();
+            }
         }
+    }
+
+    /**
+     * While no committer works, a write waits here. Going round them would use up the processors, and leave each table's writes with
+     * all of them at the end, to undo each other's swaps. Returns whether an outage has ended.
+     */
+    private boolean awaitEndOfOutage(long deadline) {
+        return !node.members().isAnyCommitterFit() && node.members().awaitFitCommitter(deadline - node.nowMillis());
     }
 
     private @Nullable Outcome callOrPassOn(String committer, Write write, long deadline) {

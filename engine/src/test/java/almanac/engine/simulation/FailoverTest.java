@@ -47,6 +47,27 @@ class FailoverTest {
     }
 
     @Test
+    void editWaitsOutAnOutageInOnePlaceAndThenGoesOn() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(SETTLED_MILLIS);
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+            Ask ask = scene.edit(Scene.TABLE, Edit.Op.PUT, "k0", "a=2");
+            var answered = scene.start(ask);
+            scene.outside.sleep(5000);
+            List<Network.Message> messages = new ArrayList<>();
+            scene.network.watch(messages::add);
+
+            scene.outside.sleep(3000);
+            assertThat(messages).noneMatch(starting("Write"));
+
+            scene.cluster.machines.forEach(machine -> scene.network.mend(machine.id, Network.POINTER));
+            scene.outside.await(answered);
+            assertThat(ask.commits).hasSize(1);
+        });
+    }
+
+    @Test
     void committerThatIsCutOffKeepsNoTable() {
         Scene.small(scene -> {
             scene.outside.sleep(SETTLED_MILLIS);

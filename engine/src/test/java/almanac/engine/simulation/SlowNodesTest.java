@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow node runs for 20 ms in each 220, so it is never silent for long enough to be taken for dead. */
 class SlowNodesTest {
@@ -34,6 +36,22 @@ class SlowNodesTest {
                     25_000,
                     "the tables are back",
                     () -> firsts(scene, Role.COMMIT).equals(usual));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 220})
+    void committerThatRunsATenthOfTheTimeSaysSoWithinASecond(int periodMillis) {
+        Scene.small(scene -> {
+            scene.outside.sleep(SETTLED_MILLIS);
+            Machine committer = scene.committer();
+
+            for (long passed = 0; passed < 1000; passed += periodMillis) {
+                committer.life.pause(periodMillis * 9L / 10);
+                scene.outside.sleep(periodMillis);
+            }
+
+            assertThat(committer.engine.node().members().isSlow(committer.id)).isTrue();
         });
     }
 

@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.Tables;
+import almanac.engine.admit.Congestion;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -25,6 +26,7 @@ final class EditRoutes {
     /** Takes the key as an option. Proxies decode and normalise paths, which makes {@code ../x} another resource. */
     static final String ROW_BY_OPTION = Route.TABLE + "/row";
 
+    private static final String COMMITTER = "Almanac-Committer";
     private static final String EXPIRES_IN = "expires_in";
     private static final int ROW_SEGMENTS = Routes.split(ROW).size();
     private static final List<String> EDIT_FIELDS = List.of("op", "key", "row", "unchanged_since", EXPIRES_IN);
@@ -32,9 +34,13 @@ final class EditRoutes {
     private final Roster roster;
     private final Engine engine;
 
+    /** It counts from here. Where the event loops are what is behind, refusals would cost them nearly as much as edits do. */
+    private final Congestion congestion;
+
     EditRoutes(Roster roster, Engine engine) {
         this.roster = roster;
         this.engine = engine;
+        this.congestion = new Congestion(() -> System.nanoTime() / 1_000_000);
     }
 
     List<Route> routes() {
@@ -88,14 +94,21 @@ final class EditRoutes {
     }
 
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
-        return engine.tables()
-                .edit(exchange.table(), exchange.caller(), edits, exchange.charge())
+        return congestion
+                .admit(
+                        exchange.table().tenant(),
+                        () -> engine.tables().edit(exchange.table(), exchange.caller(), edits, exchange.charge()))
                 .thenApplyAsync(this::reply, exchange::onLoop);
     }
 
-    /** A client that sends the table's next edit to the node named here saves it a hop. */
+    /** A client that sends the table's next edit to the node named here saves it a hop. One that is told that this node is slow should turn to the others. */
     private Reply reply(Tables.Edited edited) {
-        return Reply.version(edited.version(), Map.of("Almanac-Committer", roster.urlOf(edited.committer())));
+        String committer = roster.urlOf(edited.committer());
+        return Reply.version(
+                edited.version(),
+                engine.node().members().isSlow(engine.node().id())
+                        ? Map.of(COMMITTER, committer, "Almanac-Slow", "true")
+                        : Map.of(COMMITTER, committer));
     }
 
     private static Edit ofRow(Exchange exchange, Edit.Op op, Map<String, String> row) {

@@ -64,7 +64,6 @@ import java.util.stream.Stream;
  */
 public final class RunningNode implements AutoCloseable {
     private static final long BUDGET_CHECK_MILLIS = 250;
-    private static final long SLOWNESS_CHECK_MILLIS = 250;
     private static final long DAY_SECONDS = 24 * 60 * 60;
     /** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
     private static final long HEAP_PER_COPY_THREAD = 128 << 20;
@@ -227,8 +226,7 @@ public final class RunningNode implements AutoCloseable {
             engine.tokens().useAdminTokens(secrets.adminTokens());
         });
         engine.start();
-        Tasks.repeat(scheduler, "tell of slowness", SLOWNESS_CHECK_MILLIS, () -> {
-            boolean slow = shared.members().isSlow(self.id());
+        shared.members().onSlowness(slow -> {
             Optional.ofNullable(pointerService).ifPresent(service -> service.setSlow(slow));
             Optional.ofNullable(storeService).ifPresent(service -> service.setSlow(slow));
         });
