@@ -38,7 +38,7 @@ def choose(variant):
 
 
 def make_cache(role):
-    time.sleep(watch - 6)
+    time.sleep(watch - 10)
     pid = (home / f"{role}-1" / "pid").read_text().strip()
     command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
     start = time.monotonic()

@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.FreePorts;
@@ -60,6 +61,46 @@ class RestartsTest {
         } finally {
             cluster.killAll();
         }
+    }
+
+    @Test
+    void storeNodeBesideALostOneComesBackFromAPlannedRebootUnlessItsDiskIsOld(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,commit,build,serve"
+                + " 127.0.0.1=store".repeat(3));
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        ClusterConfig config = cluster.config();
+        config.with(Role.POINTER).forEach(node -> PointerService.format(config, node));
+        Path folder = config.folderOf(config.node("node-3"));
+        Path saved = home.resolve("saved");
+        try (Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())) {
+            ServingNodes.startWithATable(almanac, cluster);
+            Installation.await("it has noted that it lacks nothing", () -> isWhole(ProofFolder.of("node-3", folder)));
+            cluster.kill("node-4");
+            ProcessHandle stopping = cluster.process("node-3").orElseThrow();
+            stopping.destroy();
+            stopping.onExit().join();
+            ProofFolder.of("node-3", folder).forget();
+            copy(folder, saved);
+
+            cluster.start("node-3");
+            admin.table("acme/t").put("b", Map.of("v", "two"));
+
+            cluster.kill("node-3");
+            ProofFolder.of("node-3", folder).forget();
+            FileUtils.deleteFully(folder);
+            copy(saved, folder);
+            cluster.launch("node-3");
+            Installation.await("it has compared itself with the peer that runs", () -> waitsOnlyForTheLost(admin));
+            admin.table("acme/t").put("c", Map.of("v", "three"));
+            assertThat(waitsOnlyForTheLost(admin)).isTrue();
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    private static boolean isWhole(ProofFolder proofs) throws IOException {
+        return proofs.read("store").orElseThrow().getLong(3 * Long.BYTES) != 0;
     }
 
     private static boolean waitsOnlyForTheLost(Almanac admin) {

@@ -1,5 +1,10 @@
 package almanac.server.identity;
 
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.catalog.Catalog;
@@ -33,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * So it may only while every object has a replica on some node that holds its share. Any thread.
  */
 public final class Admission {
+    private static final long LEAVE_MILLIS = 1000;
+
     private final String self;
     private final Path folder;
     private final Witness witness;
@@ -133,17 +140,34 @@ public final class Admission {
 
     private void enterRun(StoreRun claimed, Node node, StoreService service) {
         Catalog catalog = node.catalog();
-        if (!claimed.equals(catalog.get(StoreRun.FAMILY, self))) {
-            StoreRun run = new StoreRun(service.beginRun());
-            inTask(
-                    node,
-                    () -> catalog.update(transaction -> {
-                        if (!run.equals(catalog.get(StoreRun.FAMILY, self))) {
-                            transaction.replace(catalog.read(StoreRun.FAMILY, self), run);
-                        }
-                    }));
+        Versioned<StoreRun> named = catalog.read(StoreRun.FAMILY, self);
+        long ticket = service.ticket();
+        boolean goesOn = claimed.equals(named.value()) || (ticket != 0 && new StoreRun(ticket).equals(named.value()));
+        // Even where the map names the run, the swap that brings a ticket may yet land.
+        if (!goesOn || ticket != 0) {
+            StoreRun run = goesOn ? claimed : new StoreRun(service.beginRun());
+            if (!replace(named, run, node).join()) {
+                return;
+            }
         }
+        service.voidTicket();
         hasRun = true;
+    }
+
+    /** Lets the proof of a store that has been closed outlast a reboot, if the pointer service answers soon. Blocks. */
+    public void leave(Node node, StoreService service) {
+        Versioned<StoreRun> named = node.catalog().read(StoreRun.FAMILY, self);
+        if (hasRun && node.catalog().isFollowing() && new StoreRun(service.run().orElseThrow()).equals(named.value())) {
+            try {
+                replace(named, new StoreRun(service.saveLedger()), node).orTimeout(LEAVE_MILLIS, TimeUnit.MILLISECONDS).join();
+            } catch (IOException | CompletionException e) {
+                LoggerFactory.getLogger(Admission.class).debug("After a reboot this node may have no proof", e);
+            }
+        }
+    }
+
+    private static CompletableFuture<Boolean> replace(Versioned<StoreRun> named, StoreRun next, Node node) {
+        return node.scheduler().spawn(() -> node.catalog().swap(new Transaction().replace(named, next)));
     }
 
     private void enrol(Point point, Node node, StoreService service) {

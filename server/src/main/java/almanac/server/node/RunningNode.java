@@ -119,18 +119,18 @@ public final class RunningNode implements AutoCloseable {
                 ? new Admission(self.id(), marked, witness, stores, roster)
                 : null;
         StoreService storeService = self.has(Role.STORE)
-                ? own(StoreService.start(
+                ? StoreService.start(
                         roster.current(),
                         self,
                         network,
                         scheduler.troubles(),
-                        () -> admission != null && admission.isPending()))
+                        () -> admission != null && admission.isPending())
                 : null;
 
         HttpPeers peers = new HttpPeers(roster.current(), network, peerLoop);
         RemotePointerStore pointers =
                 new RemotePointerStore(roster.contacts(), network, self.followsShare() ? self.id() : null);
-        NodeIdentity identity = own(new NodeIdentity(
+        NodeIdentity identity = new NodeIdentity(
                 self,
                 network,
                 witness,
@@ -138,7 +138,7 @@ public final class RunningNode implements AutoCloseable {
                 pointers,
                 pointers::wholeMap,
                 pointerService == null ? null : pointerService.guard(),
-                admission));
+                admission);
         Node shared = Node.of(
                 self.id(),
                 roster.members(),
@@ -147,6 +147,13 @@ public final class RunningNode implements AutoCloseable {
                 identity.store(),
                 identity.pointers(),
                 peers);
+        if (storeService != null) {
+            if (admission != null) {
+                own(() -> admission.leave(shared, storeService));
+            }
+            own(storeService);
+        }
+        own(identity);
         roster.follow(scheduler.troubles(), changed -> {
             network.learn(changed, self);
             store.learn(changed);

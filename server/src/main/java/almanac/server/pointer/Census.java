@@ -191,6 +191,10 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 .min(Comparator.comparing(Report::slow));
     }
 
+    Optional<Report> fellowVoter() {
+        return others.stream().filter(other -> other.runs(groupId()) && self.voters().contains(other.id())).findFirst();
+    }
+
     boolean hasPromptSuccessor(List<String> wanted) {
         return successor(wanted).filter(other -> !other.slow()).isPresent();
     }

@@ -47,6 +47,9 @@ final class Member implements AutoCloseable {
     /** A founder may be the only member that can't reach the store, so it keeps its turn no longer than this. */
     private static final long STORE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Members that stop together don't take each other for lost. */
+    private static final long LOST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final Image NOTHING = new Image(Position.NONE, new Changes(0, true, List.of()));
 
     /** All that a report is made of, replaced as a whole. Without a run, {@code electors} are those of a cold start from its log. */
@@ -64,6 +67,7 @@ final class Member implements AutoCloseable {
     private final Contacts contacts;
     private final MemberDisk disk;
     private final ProofFolder proofs;
+    private final Deposits deposits;
     private final EraGuard guard;
     private final MemberCalls calls;
     private final Runnable onChange;
@@ -100,6 +104,9 @@ final class Member implements AutoCloseable {
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
+    /** When it last found all the voters, or a quorum without itself. */
+    private long dispensableAtNanos = System.nanoTime() - LOST_NANOS;
+
     Member(
             ClusterConfig cluster,
             NodeConfig node,
@@ -113,6 +120,7 @@ final class Member implements AutoCloseable {
         this.contacts = new Contacts(cluster, calls);
         this.disk = disk;
         this.proofs = proofs;
+        this.deposits = new Deposits(node.id(), cluster.folderOf(node), proofs, calls);
         this.guard = guard;
         this.calls = calls;
         this.onChange = onChange;
@@ -162,6 +170,10 @@ final class Member implements AutoCloseable {
     @Nullable
     RaftRun run() {
         return state.run();
+    }
+
+    Deposits deposits() {
+        return deposits;
     }
 
     Roll roll() {
@@ -245,6 +257,9 @@ final class Member implements AutoCloseable {
             try {
 
                 census = poll();
+                if (census.absent().isEmpty() || census.othersHoldQuorum()) {
+                    dispensableAtNanos = System.nanoTime();
+                }
                 RaftRun run = run();
                 if (run == null) {
                     recover();
@@ -262,7 +277,21 @@ final class Member implements AutoCloseable {
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
         }
+        boolean wasRunning = run() != null;
         stop();
+        if (wasRunning && System.nanoTime() - dispensableAtNanos > LOST_NANOS) {
+            census.fellowVoter().ifPresent(this::leavePledgeWith);
+        }
+    }
+
+    /** Beside a lost member, a reboot would otherwise need a person. The group can't go on without the keeper anyway. */
+    private void leavePledgeWith(Report keeper) {
+        try {
+            deposits.leaveWith(contacts.known(keeper.id()));
+            note("left its pledge with " + keeper.id());
+        } catch (IOException | RuntimeException e) {
+            note("could not leave its pledge with " + keeper.id() + ": " + AlmanacException.unwrap(e));
+        }
     }
 
     private Census poll() {
@@ -309,6 +338,11 @@ final class Member implements AutoCloseable {
     /** Resumes by the last process's pledge, or waits to. Returns whether that is still worth a try. */
     private boolean comeBack() throws IOException {
         if (comeback == null) {
+            Optional<String> keeper = deposits.reclaim(contacts);
+            if (keeper.isPresent()) {
+                note("waiting for a leader, or for " + keeper.get() + ", which keeps its pledge");
+                return !isForced() && !census.isForced();
+            }
             comeback = Comeback.of(node.id(), proofs, disk, contacts).orElse(null);
             if (comeback == null) {
                 return false;
@@ -376,6 +410,7 @@ final class Member implements AutoCloseable {
         mayComeBack = false;
         comeback = null;
         if (state.phase() != Phase.WAITING) {
+            deposits.giveUp();
             Pledge.withdraw(proofs);
         }
         if (own == null) {
@@ -567,6 +602,7 @@ final class Member implements AutoCloseable {
     private void start(Admission admission, List<LogEntryProto> entries, long term, List<Long> invited)
             throws IOException {
         mayComeBack = false;
+        deposits.giveUp();
         Path folder = disk.install(admission.image(), entries);
         Position applied = admission.image().position();
         Position logEnd = entries.isEmpty()

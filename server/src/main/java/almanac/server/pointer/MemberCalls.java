@@ -119,9 +119,13 @@ final class MemberCalls implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> ask(NodeConfig member, String path, Function<byte[], T> reader) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        context.runOnContext(_ -> post(member, path, EMPTY, ANSWER_MILLIS)
-                .map(reader)
+        return tell(member, path, EMPTY).thenApply(reader);
+    }
+
+    /** Fails unless the member answers soon. Any thread. */
+    CompletableFuture<byte[]> tell(NodeConfig member, String path, byte[] body) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        context.runOnContext(_ -> post(member, path, body, ANSWER_MILLIS)
                 .onComplete(result::complete, result::completeExceptionally));
         return result;
     }

@@ -19,7 +19,7 @@ import java.util.Optional;
  * term in which it voted or led, and the furthest entry that it acknowledged or took for committed. Any thread.
  */
 final class Pledge {
-    private static final String FILE = "pointer";
+    static final String FILE = "pointer";
     private static final ValueLayout.OfLong NUMBER = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
     private static final VarHandle ORDERED = NUMBER.varHandle();
     private static final int FORMAT_AT = 0;

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
@@ -80,6 +81,8 @@ final class PointerEndpoint implements AutoCloseable {
             request.body().onSuccess(body -> {
                 try {
                     route(request, body.getBytes());
+                } catch (IOException e) {
+                    refuse(request.response(), 503, e.toString());
                 } catch (RuntimeException e) {
                     refuse(request.response(), 400, "malformed request: " + e);
                 }
@@ -87,7 +90,7 @@ final class PointerEndpoint implements AutoCloseable {
         }
     }
 
-    private void route(HttpServerRequest request, byte[] body) {
+    private void route(HttpServerRequest request, byte[] body) throws IOException {
         HttpServerResponse response = request.response();
         String path = request.path();
         RaftRun run = member.run();
@@ -97,6 +100,8 @@ final class PointerEndpoint implements AutoCloseable {
             response.end(Buffer.buffer(member.roll().toBytes()));
         } else if (path.equals(Wire.ONWARD)) {
             reply(response, onward.passOn(request, member.roll().members(), body));
+        } else if (path.equals(Wire.RECLAIM)) {
+            response.end(Buffer.buffer(member.deposits().handBack(body)));
         } else if (path.equals(Wire.LOG)) {
             member.waitingLog()
                     .ifPresentOrElse(
@@ -107,6 +112,9 @@ final class PointerEndpoint implements AutoCloseable {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {
             response.end(Buffer.buffer(run.silence().toBytes()));
+        } else if (path.equals(Wire.KEEP)) {
+            member.deposits().keep(body);
+            response.end();
         } else if (path.equals(Wire.IMAGE)) {
             sendImage(response, () -> run.admission().toBytes());
         } else if (path.equals(Wire.RESYNC)) {

@@ -25,6 +25,8 @@ final class Wire {
     static final String REPORT = "/report";
     static final String SILENCE = "/silence";
     static final String WORD = "/word";
+    static final String KEEP = "/keep";
+    static final String RECLAIM = "/reclaim";
     /** Has a member pass a call on: {@code to} names another member, and {@code uri} the call. */
     static final String ONWARD = "/onward";
 

@@ -1,5 +1,9 @@
 package almanac.server.store;
 
+import almanac.server.disk.Disk;
+import java.util.zip.CRC32C;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import almanac.server.net.Versions;
@@ -18,18 +22,25 @@ import java.util.stream.LongStream;
  * A fingerprint of each object that this node has confirmed and not deleted, kept in the {@link ProofFolder}. If the next
  * process finds them all on the disk, and the map still names their <em>run</em>, the node has lost nothing.
  *
- * <p>The file is an array of longs: the format, the run, whether the node lacked nothing that it had ever confirmed, and
+ * <p>At a planned stop a copy goes to the disk, for the case of a reboot. It names no run, only a <em>ticket</em>, which takes the run's place in
+ * the map. The next process puts a run back there before it confirms anything, so a copy that comes back with an old disk is void.
+ *
+ * <p>The file is an array of longs: the format, the run, the ticket or 0, whether the node lacked nothing that it had ever confirmed, and
  * then the slots. A free slot holds 0, or the negated number of the next free one. Any thread.
  */
+@SuppressWarnings("ByteBufferBackingArray")
 final class Ledger {
     private static final String FILE = "store";
     private static final int FORMAT = 0;
     private static final int RUN = 1;
-    private static final int WHOLE = 2;
-    private static final int FIRST_SLOT = 3;
+    private static final int TICKET = 2;
+    private static final int WHOLE = 3;
+    private static final int FIRST_SLOT = 4;
+    private static final long LAYOUT = (long) FIRST_SLOT << 32 | Versions.FORMAT;
     private static final int LEAST_LONGS = 1 << 12;
 
     private final ProofFolder proofs;
+    private final Path saved;
     /** On the heap until the catalog is known, since the last process's file must last until then. */
     private MemorySegment longs = MemorySegment.ofArray(new long[LEAST_LONGS]);
 
@@ -37,26 +48,28 @@ final class Ledger {
     private int unused = FIRST_SLOT;
     private int lastFreed;
 
-    Ledger(ProofFolder proofs) {
+    Ledger(ProofFolder proofs, Path nodeFolder) {
+        this.saved = nodeFolder.resolve("ledger");
         this.proofs = proofs;
     }
 
     /** Once all that the disk holds has been added: goes on with the last process's run if none of its objects is missing. */
     synchronized void takeOver() throws IOException {
         LongBuffer last = proofs.read(FILE)
-                .orElse(ByteBuffer.allocate(0))
+                .orElseGet(this::readSaved)
                 .order(ByteOrder.nativeOrder())
                 .asLongBuffer();
         long[] held =
                 LongStream.range(FIRST_SLOT, unused).map(this::get).sorted().toArray();
         boolean isIntact = last.limit() >= FIRST_SLOT
-                && last.get(FORMAT) == Versions.FORMAT
+                && last.get(FORMAT) == LAYOUT
                 && LongStream.range(FIRST_SLOT, last.limit())
                         .map(slot -> last.get((int) slot))
                         .allMatch(print -> print <= 0 || Arrays.binarySearch(held, print) >= 0);
-        set(FORMAT, Versions.FORMAT);
+        set(FORMAT, LAYOUT);
         if (isIntact) {
-            set(RUN, last.get(RUN));
+            set(RUN, last.get(RUN) == 0 ? new SecureRandom().nextLong() : last.get(RUN));
+            set(TICKET, last.get(TICKET));
             set(WHOLE, last.get(WHOLE));
         } else {
             beginRun();
@@ -72,6 +85,43 @@ final class Ledger {
     synchronized void beginRun() {
         set(WHOLE, 0);
         set(RUN, new SecureRandom().nextLong());
+    }
+
+    synchronized long ticket() {
+        return get(TICKET);
+    }
+
+    /** For a process that will confirm nothing more. Returns the ticket. */
+    synchronized long save() throws IOException {
+        set(TICKET, new SecureRandom().nextLong());
+        ByteBuffer copy = ByteBuffer.wrap(longs.asSlice(0, (long) unused * Long.BYTES).toArray(ValueLayout.JAVA_BYTE));
+        copy.putLong(RUN * Long.BYTES, 0);
+        Disk.sync(Files.write(saved, copy.putLong(RUN * Long.BYTES, checksum(copy.array())).array()));
+        Disk.sync(saved.resolveSibling(""));
+        return ticket();
+    }
+
+    /** Once the map can't come to name the ticket any more. */
+    synchronized void voidTicket() {
+        set(TICKET, 0);
+        var _ = saved.toFile().delete();
+    }
+
+    /** Empty if there is none, or it is damaged. On the disk a checksum has the run's place. */
+    private ByteBuffer readSaved() {
+        try {
+            ByteBuffer copy = ByteBuffer.wrap(Files.readAllBytes(saved));
+            long checksum = copy.getLong(RUN * Long.BYTES);
+            return checksum == checksum(copy.putLong(RUN * Long.BYTES, 0).array()) ? copy : ByteBuffer.allocate(0);
+        } catch (IOException | IndexOutOfBoundsException _) {
+            return ByteBuffer.allocate(0);
+        }
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
     }
 
     synchronized boolean isWhole() {

@@ -83,7 +83,7 @@ public final class StoreService implements AutoCloseable {
         this.inDoubt = inDoubt;
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
-        ledger = new Ledger(ProofFolder.of(node.id(), cluster.folderOf(node)));
+        ledger = new Ledger(ProofFolder.of(node.id(), cluster.folderOf(node)), cluster.folderOf(node));
         objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), ledger, logs, troubles);
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
@@ -173,6 +173,20 @@ public final class StoreService implements AutoCloseable {
     /** That of the last process, if the disk has all that it confirmed, and otherwise a new one. Empty until the disk is read. */
     public OptionalLong run() {
         return recovered ? OptionalLong.of(ledger.run()) : OptionalLong.empty();
+    }
+
+    /** What the map may name in the run's place, if the last process {@linkplain #saveLedger saved its ledger}. Otherwise 0. */
+    public long ticket() {
+        return ledger.ticket();
+    }
+
+    public void voidTicket() {
+        ledger.voidTicket();
+    }
+
+    /** Once it is closed. The ledger outlasts a reboot if the map then names the result. */
+    public long saveLedger() throws IOException {
+        return ledger.save();
     }
 
     /** For a run that the map doesn't name, since another process may have confirmed objects meanwhile. */

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import java.nio.file.Files;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +71,41 @@ class ComebackTest {
             group.put("after", "kept");
 
             assertThat(group.read()).containsOnlyKeys("before", "after");
+        }
+    }
+
+    @Test
+    void writesGoOnAfterPlannedRebootsBesideALostMember() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            loseTwoLongAgo(group);
+
+            for (int member = 0; member < 2; member++) {
+                stopWithAReceipt(group, member);
+                group.start(member);
+                group.put("after " + member, "kept");
+            }
+
+            assertThat(group.read()).containsOnlyKeys("key", "after 0", "after 1");
+        }
+    }
+
+    @Test
+    void receiptThatComesBackWithAnOldDiskGetsNoPledge() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            loseTwoLongAgo(group);
+            Path receipt = stopWithAReceipt(group, 1);
+            byte[] saved = Files.readAllBytes(receipt);
+            group.saveDisk(1);
+            group.start(1);
+            group.awaitReady();
+            group.startAll();
+            leaveTheLastSwapOnlyOnOneAndTwo(group);
+
+            group.proofs(1).forget();
+            group.rollBack(1);
+            Files.write(receipt, saved);
+
+            assertWaitsForTwo(group);
         }
     }
 
@@ -181,6 +217,28 @@ class ComebackTest {
         Word later = new Word("b", 7, 0, new Voters(List.of("a", "b", "c", "d"), THREE.now()), Map.of());
 
         assertThat(self.isConfirmedBy(List.of(later))).isFalse();
+    }
+
+    /** New processes that have never seen it take it for lost at once. */
+    private static void loseTwoLongAgo(PointerGroup group) {
+        group.stop(2);
+        group.crash(0, 1);
+        group.start(0, 1);
+        group.put("key", "old");
+    }
+
+    /** A member leaves its pledge only with one that its last poll found running, and that answers at once. */
+    private Path stopWithAReceipt(PointerGroup group, int member) throws IOException {
+        Path receipt = folder.resolve(group.node(member).id()).resolve("receipt");
+        await("it has left its pledge", () -> {
+            group.start(member);
+            group.awaitReady();
+            group.put("key", "old");
+            group.crash(member);
+            return Files.exists(receipt);
+        });
+        group.proofs(member).forget();
+        return receipt;
     }
 
     private static void dropTwo(PointerGroup group) throws IOException {

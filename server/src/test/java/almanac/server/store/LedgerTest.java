@@ -1,5 +1,7 @@
 package almanac.server.store;
 
+import java.util.Arrays;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.disk.ProofFolder;
@@ -67,8 +69,31 @@ class LedgerTest {
         assertThat(restartWith(List.of()).isWhole()).isFalse();
     }
 
+    @Test
+    void savedLedgerOutlastsARebootWithItsTicketButNotItsRun() throws IOException {
+        List<Seal> disk = List.of(new Seal("pack/1", 1, 0, 1));
+        Ledger ledger = restartWith(disk);
+        ledger.setWhole(true);
+        long ticket = ledger.save();
+
+        Ledger next = rebootWith(disk);
+        assertThat(next.isWhole()).isTrue();
+        assertThat(next.ticket()).isEqualTo(ticket);
+        assertThat(next.run()).isNotIn(0L, ledger.run(), rebootWith(disk).run());
+        assertThat(rebootWith(List.of()).isWhole()).isFalse();
+
+        byte[] saved = Files.readAllBytes(folder.resolve("ledger"));
+        Files.write(folder.resolve("ledger"), Arrays.copyOf(saved, saved.length - Long.BYTES));
+        assertThat(rebootWith(List.of()).isWhole()).isFalse();
+    }
+
+    private Ledger rebootWith(List<Seal> disk) throws IOException {
+        ProofFolder.of("store-1", folder).forget();
+        return restartWith(disk);
+    }
+
     private Ledger restartWith(List<Seal> disk) throws IOException {
-        Ledger ledger = new Ledger(ProofFolder.of("store-1", folder));
+        Ledger ledger = new Ledger(ProofFolder.of("store-1", folder), folder);
         disk.forEach(ledger::add);
         ledger.takeOver();
         return ledger;

@@ -170,7 +170,7 @@ class LogFailureTest {
 
     @Test
     void oneReadErrorIsNotNoticed() throws IOException {
-        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE, Path.of("unused")));
         catalog.add(append("sound"), _ -> true);
         LocalReads reads = new LocalReads(catalog);
         disk.failsNextRead = true;

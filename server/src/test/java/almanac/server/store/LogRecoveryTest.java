@@ -180,7 +180,7 @@ class LogRecoveryTest {
                 folder,
                 StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())),
                 HeapShares.ofThisProcess(List.of(Role.STORE)),
-                new Ledger(ProofFolder.NONE),
+                new Ledger(ProofFolder.NONE, Path.of("unused")),
                 LogFile.FROM_DISK,
                 new Troubles(() -> 0));
         objects.recover();

@@ -37,7 +37,7 @@ class ReadErrorsTest {
         prefix.get(0, sealed);
         object = Files.write(Files.createDirectory(folder.resolve("large")).resolve("object"), sealed);
         another = Files.writeString(folder.resolve("another"), "x");
-        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE, Path.of("unused")));
         catalog.add(new Stored.InFile(Seal.verified("object", ByteBuffer.wrap(sealed)), object), _ -> true);
         reads = new LocalReads(catalog);
         assertThat(found()).isEqualTo(Wire.Found.YES);
@@ -117,7 +117,7 @@ class ReadErrorsTest {
     }
 
     private Catalog recover() throws IOException {
-        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE));
+        Catalog catalog = new Catalog(new Ledger(ProofFolder.NONE, Path.of("unused")));
         BulkSyncs syncs = new BulkSyncs(StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())));
         new LargeObjectFiles(folder.resolve("large"), syncs).recover().forEach(file -> catalog.add(file, _ -> true));
         reads = new LocalReads(catalog);
