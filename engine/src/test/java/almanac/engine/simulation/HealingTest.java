@@ -110,6 +110,22 @@ class HealingTest {
     }
 
     @Test
+    void withThreeVotersAndNoSpareOrRoomOnlyTheLostVoteGoes() {
+        play(STANDARD, "pointer-1 pointer-2 pointer-3 store-1 store-2 store-3 store-4", (_, fleet) -> {
+            Membership before = fleet.membership();
+            fleet.full.add("store-2");
+            fleet.crash("pointer-3", "store-1");
+
+            fleet.pass(LONG_MILLIS);
+
+            Membership after = fleet.membership();
+            assertThat(fleet.voters).isEqualTo(pointers(1, 2));
+            assertThat(after.stores()).isEqualTo(before.stores());
+            assertThat(after.nodes()).isEqualTo(before.nodes());
+        });
+    }
+
+    @Test
     void twoOfThreeVoteAloneUntilTheLostOneReturns() {
         play(STANDARD, "pointer-1 pointer-2 pointer-3 store-1", (_, fleet) -> {
             fleet.crash("pointer-3");
