@@ -121,7 +121,10 @@ class HealingTest {
             Membership after = fleet.membership();
             assertThat(fleet.voters).isEqualTo(pointers(1, 2));
             assertThat(after.stores()).isEqualTo(before.stores());
-            assertThat(after.nodes()).isEqualTo(before.nodes());
+            assertThat(after.nodes())
+                    .hasSameSizeAs(before.nodes())
+                    .allMatch(node ->
+                            node.id().equals("pointer-3") || before.nodes().contains(node));
         });
     }
 

@@ -1,13 +1,10 @@
 package almanac.server.identity;
 
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import almanac.engine.catalog.Transaction;
-import almanac.engine.catalog.Versioned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.node.Node;
@@ -27,10 +24,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this store node's folder may take writes, if it is empty or not the one that the node used last. It may
@@ -159,7 +159,9 @@ public final class Admission {
         Versioned<StoreRun> named = node.catalog().read(StoreRun.FAMILY, self);
         if (hasRun && node.catalog().isFollowing() && new StoreRun(service.run().orElseThrow()).equals(named.value())) {
             try {
-                replace(named, new StoreRun(service.saveLedger()), node).orTimeout(LEAVE_MILLIS, TimeUnit.MILLISECONDS).join();
+                replace(named, new StoreRun(service.saveLedger()), node)
+                        .orTimeout(LEAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .join();
             } catch (IOException | CompletionException e) {
                 LoggerFactory.getLogger(Admission.class).debug("After a reboot this node may have no proof", e);
             }

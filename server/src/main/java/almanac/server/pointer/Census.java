@@ -192,7 +192,9 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     }
 
     Optional<Report> fellowVoter() {
-        return others.stream().filter(other -> other.runs(groupId()) && self.voters().contains(other.id())).findFirst();
+        return others.stream()
+                .filter(other -> other.runs(groupId()) && self.voters().contains(other.id()))
+                .findFirst();
     }
 
     boolean hasPromptSuccessor(List<String> wanted) {

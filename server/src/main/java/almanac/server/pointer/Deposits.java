@@ -54,7 +54,9 @@ final class Deposits {
         String ticket = UUID.randomUUID().toString();
         Path draft = Files.write(receipt.resolveSibling("receipt.new"), List.of(keeper.id(), ticket));
         Disk.sync(draft);
-        calls.tell(keeper, Wire.KEEP, new Encoder().text(self).text(ticket).bytes(pledge.array()).toBytes()).join();
+        byte[] deposit =
+                new Encoder().text(self).text(ticket).bytes(pledge.array()).toBytes();
+        calls.tell(keeper, Wire.KEEP, deposit, LeaderRoute.GIVE_UP_MILLIS).join();
         Pledge.withdraw(proofs);
         Files.move(draft, receipt, StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(receipt.resolveSibling(""));
@@ -65,12 +67,15 @@ final class Deposits {
         if (Files.notExists(receipt)) {
             return Optional.empty();
         }
-        List<String> lines = new String(Files.readAllBytes(receipt), UTF_8).lines().toList();
+        List<String> lines =
+                new String(Files.readAllBytes(receipt), UTF_8).lines().toList();
         NodeConfig keeper = lines.size() == 2 ? contacts.find(lines.getFirst()).orElse(null) : null;
         if (keeper != null) {
-            byte[] claim = new Encoder().text(self).text(lines.getLast()).text(process).toBytes();
+            byte[] claim =
+                    new Encoder().text(self).text(lines.getLast()).text(process).toBytes();
             try {
-                byte[] pledge = calls.tell(keeper, Wire.RECLAIM, claim).join();
+                byte[] pledge = calls.tell(keeper, Wire.RECLAIM, claim, MemberCalls.ANSWER_MILLIS)
+                        .join();
                 if (pledge.length > 0) {
                     proofs.begin(Pledge.FILE, pledge);
                 }
@@ -103,7 +108,9 @@ final class Deposits {
         String member = in.text();
         String ticket = in.text();
         String claimant = in.text();
-        Decoder kept = proofs.read(fileOf(member)).map(bytes -> new Decoder(bytes.array())).orElse(null);
+        Decoder kept = proofs.read(fileOf(member))
+                .map(bytes -> new Decoder(bytes.array()))
+                .orElse(null);
         if (kept != null && kept.text().equals(member) && kept.text().equals(ticket)) {
             proofs.drop(fileOf(member));
             claims.put(member, new Claim(ticket, claimant, kept.bytes()));

@@ -119,14 +119,14 @@ final class MemberCalls implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> ask(NodeConfig member, String path, Function<byte[], T> reader) {
-        return tell(member, path, EMPTY).thenApply(reader);
+        return tell(member, path, EMPTY, ANSWER_MILLIS).thenApply(reader);
     }
 
-    /** Fails unless the member answers soon. Any thread. */
-    CompletableFuture<byte[]> tell(NodeConfig member, String path, byte[] body) {
+    /** As {@link #post}, for any thread. */
+    CompletableFuture<byte[]> tell(NodeConfig member, String path, byte[] body, long silenceMillis) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        context.runOnContext(_ -> post(member, path, body, ANSWER_MILLIS)
-                .onComplete(result::complete, result::completeExceptionally));
+        context.runOnContext(_ ->
+                post(member, path, body, silenceMillis).onComplete(result::complete, result::completeExceptionally));
         return result;
     }
 

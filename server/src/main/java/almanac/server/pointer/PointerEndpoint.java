@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
@@ -16,6 +15,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,6 @@
 package almanac.server.store;
 
 import almanac.server.disk.Disk;
-import java.util.zip.CRC32C;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import almanac.server.net.Versions;
@@ -14,9 +11,12 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /**
  * A fingerprint of each object that this node has confirmed and not deleted, kept in the {@link ProofFolder}. If the next
@@ -94,9 +94,11 @@ final class Ledger {
     /** For a process that will confirm nothing more. Returns the ticket. */
     synchronized long save() throws IOException {
         set(TICKET, new SecureRandom().nextLong());
-        ByteBuffer copy = ByteBuffer.wrap(longs.asSlice(0, (long) unused * Long.BYTES).toArray(ValueLayout.JAVA_BYTE));
+        ByteBuffer copy =
+                ByteBuffer.wrap(longs.asSlice(0, (long) unused * Long.BYTES).toArray(ValueLayout.JAVA_BYTE));
         copy.putLong(RUN * Long.BYTES, 0);
-        Disk.sync(Files.write(saved, copy.putLong(RUN * Long.BYTES, checksum(copy.array())).array()));
+        Disk.sync(Files.write(
+                saved, copy.putLong(RUN * Long.BYTES, checksum(copy.array())).array()));
         Disk.sync(saved.resolveSibling(""));
         return ticket();
     }

@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import java.nio.file.Files;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Point;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

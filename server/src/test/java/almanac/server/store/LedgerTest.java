@@ -1,14 +1,14 @@
 package almanac.server.store;
 
-import java.util.Arrays;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
