@@ -2,6 +2,7 @@
 """Runs `almanac bench replace`, and ends its output with where the CPU went while the file was sent, and after its last byte.
 
 usage: phases.py COMMAND...
+With PROFILE=FILE it also runs perf, and writes each kind of thread's dearest functions there. BETWEEN is a command to run after each replace, with its number and the nodes' ids.
 A cell is a kind of thread with its CPU seconds, of which so many in the kernel (k), the seconds that it waited for a core (w), and its busiest thread's share if that is high.
 """
 import collections, glob, os, re, subprocess, sys, threading, time
@@ -69,17 +70,49 @@ def show(label, start, end):
                         for kind, seconds in sorted(used.items()) if seconds > 0.1 * (now - then) + 0.1))
 
 
+def javas():
+    return [process[6:] for process, role in list(roles.items()) if role and os.path.exists(process)]
+
+
+def write_profile(path):
+    """Of the first replace."""
+    (live_at, sent, live), counts = replaces[0], collections.defaultdict(collections.Counter)
+    for line in subprocess.Popen(["perf", "script", "-i", path + ".data", "-F", "comm,pid,time,ip,sym,dso"], stdout=subprocess.PIPE, text=True).stdout:
+        found = re.match(r"\s*(.*?)\s+(\d+)\s+([\d.]+):\s+\w+ (.*) \((.*)\)$", line)
+        if found and 0 <= (at := float(found[3]) - live_at + live) <= live:
+            symbol = os.path.basename(found[5]) if found[4] == "[unknown]" else ".".join(found[4].replace("StubRoutines (", "").split("(")[0].strip().split(" ")[-1].split(".")[-2:])
+            counts["sent" if at < sent else "tail", kind_of(roles.get("/proc/" + found[2]), found[1])][symbol[:30]] += 1 / HERTZ
+    with open(path, "w") as file:
+        for (phase, kind), symbols in sorted(counts.items()):
+            if symbols.total() > 0.7:
+                print(f"{phase} {kind} {symbols.total():.1f}:", *(f"{symbol} {seconds:.2f}" for symbol, seconds in symbols.most_common(8 + int(symbols.total()))), file=file)
+
+
+HERTZ, profile, perf = 499, os.environ.get("PROFILE"), None
 threading.Thread(target=watch, daemon=True).start()
 for line in command.stdout:
     print(line, end="", flush=True)
-    if "tables in" in line:
+    if ("tables in" in line or "load" in sys.argv and line.startswith("cluster")) and not ready.is_set():
+        sample()
         ready.set()
+        if profile:
+            perf = subprocess.Popen(["perf", "record", "-q", "-k", "realtime", "-e", "cpu-clock", "-F", str(HERTZ), "-o", profile + ".data",
+                                     *(["-a"] if os.environ.get("WHOLE_MACHINE") else ["-p", ",".join(javas())])])
     if found := re.search(r"sent in ([\d.]+) s, acknowledged at [\d.]+ s, live at ([\d.]+) s", line):
         replaces.append((time.time(), *map(float, found.groups())))
+        if perf and len(replaces) == 1:
+            perf.terminate()
+            for process in javas():
+                subprocess.Popen([os.path.dirname(os.readlink(f"/proc/{process}/exe")) + "/jcmd", process, "Compiler.perfmap"], stdout=subprocess.DEVNULL)
+        if "BETWEEN" in os.environ:
+            subprocess.Popen([os.environ["BETWEEN"], str(len(replaces)), *javas()])
     if re.match("MISSED|WRONG|(lookup|visible).*worst_p99|replace_live", line):
         kept.append(line.strip().replace("_worst_p99_ms", ""))
 print(next(line for line in open("/proc/cpuinfo") if "model name" in line).split(": ")[1], end="")
 for live_at, sent, live in replaces:
     print(show("sent", live_at - live, live_at - live + sent), show("tail", live_at - live + sent, live_at), sep="\n")
 print(*kept)
+if perf:
+    perf.wait()
+    write_profile(profile)
 sys.exit(command.wait())
