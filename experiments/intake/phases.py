@@ -75,20 +75,20 @@ def javas():
 
 
 def write_profile(path):
-    """Of the first replace."""
-    (live_at, sent, live), counts = replaces[0], collections.defaultdict(collections.Counter)
+    """Of the replace whose number is PROFILED, or the first."""
+    (live_at, sent, live), counts = replaces[PROFILED - 1], collections.defaultdict(collections.Counter)
     for line in subprocess.Popen(["perf", "script", "-i", path + ".data", "-F", "comm,pid,time,ip,sym,dso"], stdout=subprocess.PIPE, text=True).stdout:
         found = re.match(r"\s*(.*?)\s+(\d+)\s+([\d.]+):\s+\w+ (.*) \((.*)\)$", line)
-        if found and 0 <= (at := float(found[3]) - live_at + live) <= live:
+        if found and roles.get("/proc/" + found[2]) and 0 <= (at := float(found[3]) - live_at + live) <= live:
             symbol = os.path.basename(found[5]) if found[4] == "[unknown]" else ".".join(found[4].replace("StubRoutines (", "").split("(")[0].strip().split(" ")[-1].split(".")[-2:])
             counts["sent" if at < sent else "tail", kind_of(roles.get("/proc/" + found[2]), found[1])][symbol[:30]] += 1 / HERTZ
     with open(path, "w") as file:
         for (phase, kind), symbols in sorted(counts.items()):
-            if symbols.total() > 0.7:
+            if symbols.total() > sum(map(collections.Counter.total, counts.values())) / 90:
                 print(f"{phase} {kind} {symbols.total():.1f}:", *(f"{symbol} {seconds:.2f}" for symbol, seconds in symbols.most_common(8 + int(symbols.total()))), file=file)
 
 
-HERTZ, profile, perf = 499, os.environ.get("PROFILE"), None
+HERTZ, PROFILED, profile, perf = 499, int(os.environ.get("PROFILED", 1)), os.environ.get("PROFILE"), None
 threading.Thread(target=watch, daemon=True).start()
 for line in command.stdout:
     print(line, end="", flush=True)
@@ -97,10 +97,10 @@ for line in command.stdout:
         ready.set()
         if profile:
             perf = subprocess.Popen(["perf", "record", "-q", "-k", "realtime", "-e", "cpu-clock", "-F", str(HERTZ), "-o", profile + ".data",
-                                     *(["-a"] if os.environ.get("WHOLE_MACHINE") else ["-p", ",".join(javas())])])
+                                     "-C", ",".join(map(str, os.sched_getaffinity(0)))])
     if found := re.search(r"sent in ([\d.]+) s, acknowledged at [\d.]+ s, live at ([\d.]+) s", line):
         replaces.append((time.time(), *map(float, found.groups())))
-        if perf and len(replaces) == 1:
+        if perf and len(replaces) == PROFILED:
             perf.terminate()
             for process in javas():
                 subprocess.Popen([os.path.dirname(os.readlink(f"/proc/{process}/exe")) + "/jcmd", process, "Compiler.perfmap"], stdout=subprocess.DEVNULL)
