@@ -1,6 +1,7 @@
 package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
 import almanac.format.bytes.Address;
 import almanac.server.disk.Disk;
 import almanac.server.store.Trash;
@@ -114,6 +115,12 @@ final class CopyDisk {
         return RamDisk.is(disk);
     }
 
+    void keepBlanksFor(Mappings mappings, Path folder, Troubles troubles) throws IOException {
+        if (trash.keepsFiles()) {
+            BlankFiles.keep(folder, trash, mappings::largeFiles, troubles);
+        }
+    }
+
     /** To read, until the arena is closed. */
     MemorySegment map(Path path, Arena arena) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
@@ -125,7 +132,7 @@ final class CopyDisk {
 
     long usableBytes() {
         try {
-            return Math.max(0, disk.getUsableSpace() - reserveBytes);
+            return Math.max(0, disk.getUsableSpace() + trash.blankBytes() - reserveBytes);
         } catch (IOException _) {
             return 0;
         }

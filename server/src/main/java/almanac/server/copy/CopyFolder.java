@@ -117,7 +117,9 @@ public final class CopyFolder implements MappedFiles {
                 new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond, troubles)),
                 Mappings.mostOnThisMachine());
         // A RAM disk's files are in memory, however many they are.
-        if (!disk.isInMemory()) {
+        if (disk.isInMemory()) {
+            disk.keepBlanksFor(mappings, folder, troubles);
+        } else {
             FreeMemory free = new FreeMemory(Path.of("/"));
             Runnable look = () -> troubles.attempt("read the free memory", () -> noteMemory(free));
             upkeep.scheduleWithFixedDelay(look, 0, MEMORY_LOOK_MILLIS, TimeUnit.MILLISECONDS);

@@ -42,6 +42,7 @@ final class Mappings {
     private final long most;
     private final ScheduledExecutorService upkeep;
     private final Map<Path, Mapping> mapped = new ConcurrentHashMap<>();
+    private final Map<Path, Long> large = new ConcurrentHashMap<>();
 
     /** For each file, how many loads and mappings are using it. Guards their deletion. */
     private final Map<Path, Integer> users = new HashMap<>();
@@ -96,6 +97,9 @@ final class Mappings {
             memory.admit(path, arena, bytes, load);
             verify.accept(bytes);
             mapped.put(path, new Mapping(arena, bytes, offer));
+            if (bytes.byteSize() >= AddressSpace.HUGE_PAGE_BYTES) {
+                large.put(path, bytes.byteSize());
+            }
             memory.countMapped(bytes.byteSize());
             return bytes;
         } catch (IOException | RuntimeException e) {
@@ -123,6 +127,7 @@ final class Mappings {
     /** One thread at a time. */
     void release(Path path) {
         Mapping closing = requireNonNull(mapped.remove(path));
+        large.remove(path);
         memory.countMapped(-closing.bytes().byteSize());
         long now = System.nanoTime();
         long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes().byteSize() / BYTES_PER_PAUSE_MILLI);
@@ -136,6 +141,11 @@ final class Mappings {
                 },
                 nextUnmapNanos - now,
                 TimeUnit.NANOSECONDS);
+    }
+
+    /** Those of at least a huge page, with their sizes. */
+    Map<Path, Long> largeFiles() {
+        return large;
     }
 
     /** Null unless the file is mapped. */

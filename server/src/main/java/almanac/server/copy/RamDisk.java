@@ -26,6 +26,13 @@ final class RamDisk {
         for (long end = HUGE_PAGE_BYTES; end <= bytes; end += HUGE_PAGE_BYTES) {
             file.write(ByteBuffer.allocate(1), end - 1);
         }
+        joinPages(path, bytes);
+    }
+
+    static void joinPages(Path path, long bytes) throws IOException {
+        if (bytes < HUGE_PAGE_BYTES) {
+            return;
+        }
         try (Arena arena = Arena.ofConfined()) {
             Advice.COLLAPSE.give(map(path, bytes & -HUGE_PAGE_BYTES, arena));
         }

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The large files of one folder that are no longer needed. Deleting gigabytes at once can stall a whole virtual machine,
- * so they go slowly, and meanwhile may be written over. When the disk is short of space they go at once.
+ * so they go slowly, and meanwhile may be written over. Blank files stay until they are. When the disk is short of space all go at once.
  */
 public final class Trash implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
@@ -36,7 +37,11 @@ public final class Trash implements AutoCloseable {
     /** More than a store node wants free for uploads, however large its disk. */
     private static final long AMPLE_BYTES = 6L << 30;
 
-    private record Spare(long bytes, long number) {}
+    private record Spare(long bytes, long number, boolean isBlank) {
+        Spare(long bytes, long number) {
+            this(bytes, number, false);
+        }
+    }
 
     private final Path folder;
     private final FileStore disk;
@@ -50,6 +55,7 @@ public final class Trash implements AutoCloseable {
             Thread.ofPlatform().daemon().name("trash").factory());
     private long numbers;
     private long heldBytes;
+    private long blankBytes;
     private long bytesPerSecond;
     /** What may be deleted now. It goes below zero by up to a file. */
     private long creditBytes;
@@ -91,16 +97,40 @@ public final class Trash implements AutoCloseable {
 
     /** Takes a file, if there is one. After a {@link #reuse}, whoever still has it open reads other bytes. */
     public void add(Path file) throws IOException {
-        if (leastBytesPerSecond == 0 || !moveIn(file)) {
+        if (leastBytesPerSecond == 0 || !moveIn(file, /* isBlank= */ false)) {
             Files.deleteIfExists(file);
         }
     }
 
     /** Takes a file whose path will never name another, so that it can go on trying if the disk refuses. */
     void addForGood(Path file) {
-        if (leastBytesPerSecond == 0 || !moveIn(file)) {
+        if (leastBytesPerSecond == 0 || !moveIn(file, /* isBlank= */ false)) {
             deleteOrRetry(file);
         }
+    }
+
+    /** Takes a file that has nobody's data in it. */
+    public void addBlank(Path file) throws IOException {
+        if (!moveIn(file, /* isBlank= */ true)) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    public void deleteBlank() {
+        delete(takeLargest(Spare::isBlank));
+    }
+
+    public boolean keepsFiles() {
+        return leastBytesPerSecond > 0;
+    }
+
+    /** With the blank files. */
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    public synchronized long blankBytes() {
+        return blankBytes;
     }
 
     /** Moves a file of about that size to the path, if there is one, so that its pages and blocks are used again. */
@@ -121,7 +151,7 @@ public final class Trash implements AutoCloseable {
     /** Deletes files until the disk has so much free, or none is left. */
     public void makeRoom(long freeBytes) throws IOException {
         while (!isEmpty() && disk.getUsableSpace() < freeBytes) {
-            delete(takeLargest());
+            delete(takeLargest(_ -> true));
         }
     }
 
@@ -131,9 +161,9 @@ public final class Trash implements AutoCloseable {
     }
 
     /** On a full disk even a new name may find no room. */
-    private synchronized boolean moveIn(Path file) {
+    private synchronized boolean moveIn(Path file, boolean isBlank) {
         try {
-            Spare spare = new Spare(Files.size(file), ++numbers);
+            Spare spare = new Spare(Files.size(file), ++numbers, isBlank);
             Files.move(file, pathOf(spare));
             keep(spare);
             return true;
@@ -156,18 +186,23 @@ public final class Trash implements AutoCloseable {
     }
 
     private synchronized void earn() {
-        bytesPerSecond = spares.isEmpty() ? 0 : Math.max(bytesPerSecond, heldBytes / LONGEST_SECONDS);
+        long oldBytes = heldBytes - blankBytes;
+        bytesPerSecond = oldBytes == 0 ? 0 : Math.max(bytesPerSecond, oldBytes / LONGEST_SECONDS);
         creditBytes = Math.min(0, creditBytes) + Math.max(leastBytesPerSecond, bytesPerSecond) * TICK_MILLIS / 1000;
     }
 
     private synchronized @Nullable Spare takeDue() {
-        Spare spare = creditBytes > 0 ? takeLargest() : null;
+        Spare spare = creditBytes > 0 ? takeLargest(any -> !any.isBlank()) : null;
         creditBytes -= spare == null ? 0 : spare.bytes();
         return spare;
     }
 
-    private synchronized @Nullable Spare takeLargest() {
-        return spares.isEmpty() ? null : take(spares.last());
+    private synchronized @Nullable Spare takeLargest(Predicate<Spare> isWanted) {
+        return spares.reversed().stream()
+                .filter(isWanted)
+                .findFirst()
+                .map(this::take)
+                .orElse(null);
     }
 
     /** Not one that is much larger, since cutting it would free its pages all at once. */
@@ -186,11 +221,13 @@ public final class Trash implements AutoCloseable {
     private synchronized void keep(Spare spare) {
         spares.add(spare);
         heldBytes += spare.bytes();
+        blankBytes += spare.isBlank() ? spare.bytes() : 0;
     }
 
     private synchronized Spare take(Spare spare) {
         spares.remove(spare);
         heldBytes -= spare.bytes();
+        blankBytes -= spare.isBlank() ? spare.bytes() : 0;
         return spare;
     }
 

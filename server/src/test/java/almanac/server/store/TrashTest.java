@@ -44,6 +44,18 @@ class TrashTest {
         assertThat(folder).isEmptyDirectory();
     }
 
+    @Test
+    void blankFilesStayUntilTheirRoomIsNeeded() throws IOException {
+        try (Trash trash = new Trash(folder, 100 * BYTES, 0, new Troubles(() -> 0))) {
+            trash.addBlank(Files.write(folder.resolve("blank"), new byte[2 * BYTES]));
+            filled(trash);
+            await("the old files are gone", () -> files() <= 1);
+            assertThat(trash.heldBytes()).isEqualTo(2 * BYTES);
+            trash.makeRoom(Long.MAX_VALUE);
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+
     /** A folder with something in it stands for a file that the disk won't delete. */
     @ParameterizedTest
     @ValueSource(longs = {0, BYTES})
