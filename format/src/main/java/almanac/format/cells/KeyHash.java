@@ -41,8 +41,13 @@ public final class KeyHash {
     public long ofShort(long first, long second, int length) {
         long end = 1L << (length << 3);
         long last = ((length < Long.BYTES ? first : second) & (end - 1)) | end;
-        long left = one ^ (length < Long.BYTES ? last : first);
-        long right = length < Long.BYTES ? other : other ^ last;
+        return ofMarked(length < Long.BYTES ? last : first, length < Long.BYTES ? 0 : last);
+    }
+
+    /** The same where a byte of 1 and then zeros follow the key. */
+    public long ofMarked(long first, long second) {
+        long left = one ^ first;
+        long right = other ^ second;
         long high = other + Math.unsignedMultiplyHigh(left, right);
         long low = (left * right) ^ high;
         return (low * high) ^ (high + Math.unsignedMultiplyHigh(low, high));

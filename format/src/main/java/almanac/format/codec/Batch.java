@@ -104,6 +104,37 @@ final class Batch {
         }
     }
 
+    /** Sets the values to the varying bits of a word of each cell, and clears the code of a cell whose other bits aren't the constant's. */
+    void squeeze(int offset, long constant, long varying) {
+        byte[] text = chunk.text();
+        int[] starts = this.starts;
+        int[] lengths = this.lengths;
+        long[] values = this.values;
+        long[] codes = this.codes;
+        int count = rows;
+        if (isEven()) {
+            long kept = Words.firstBytes(lengthBits - offset);
+            long fixed = kept & ~varying;
+            long taken = kept & varying;
+            for (int row = 0; row < count; row++) {
+                long differing = Words.get(text, starts[row] + offset) ^ constant;
+                values[row] = Long.compress(differing, taken);
+                if ((differing & fixed) != 0) {
+                    codes[row] = 0;
+                }
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                long differing =
+                        (Words.get(text, starts[row] + offset) ^ constant) & KEPT[(lengths[row] - offset) & 0xff];
+                values[row] = Long.compress(differing, varying);
+                if ((differing & ~varying) != 0) {
+                    codes[row] = 0;
+                }
+            }
+        }
+    }
+
     /** Brings a table into the cache, from which the other columns' have pushed it. That is quicker in order than at random. */
     void fetch(long[] table) {
         long any = 0;

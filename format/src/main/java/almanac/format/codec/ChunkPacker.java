@@ -72,10 +72,14 @@ public final class ChunkPacker {
         byte[] chosen = order.reach(batch.chunk.rows());
         int even = batch.isEven() ? batch.lengthBits : 0;
         if (even > 0 && even <= KeyHash.MAX_SHORT_BYTES) {
+            long firstKept = Words.firstBytes(even);
+            long secondKept = Words.firstBytes(even - Long.BYTES);
+            long secondMark = even < Long.BYTES ? 0 : secondKept + 1;
             for (int row = 0, count = batch.rows, first = batch.firstRow; row < count; row++) {
                 int start = starts[row];
-                chosen[first + row] = (byte)
-                        Stripes.of(hash.ofShort(Words.get(text, start), Words.get(text, start + Long.BYTES), even));
+                chosen[first + row] = (byte) Stripes.of(hash.ofMarked(
+                        (Words.get(text, start) & firstKept) | (firstKept + 1),
+                        (Words.get(text, start + Long.BYTES) & secondKept) | secondMark));
             }
             return;
         }

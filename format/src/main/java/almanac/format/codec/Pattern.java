@@ -70,12 +70,14 @@ final class Pattern implements Form {
         codeLengths(batch.lengths, batch.codes, batch.rows);
         int offset = 0;
         for (Word word = first; word != null; word = word.next(), offset += Long.BYTES) {
-            batch.gather(offset, word.constant(), batch.values);
-            if (word.hexadecimal() != 0) {
+            if (word.hexadecimal() == 0) {
+                batch.squeeze(offset, word.constant(), word.varying());
+            } else {
+                batch.gather(offset, word.constant(), batch.values);
                 lowerLetters(batch.values, batch.codes, batch.rows, word.hexadecimal(), letterGap);
+                refuseMisfits(batch.values, batch.codes, batch.rows, ~word.varying(), word.constant());
+                squeeze(batch.values, batch.rows, word.varying());
             }
-            refuseMisfits(batch.values, batch.codes, batch.rows, ~word.varying(), word.constant());
-            squeeze(batch.values, batch.rows, word.varying());
             batch.put(batch.values, bit, word.bits());
             bit += word.bits();
         }
@@ -119,6 +121,9 @@ final class Pattern implements Form {
         if ((first.hexadecimal() | second.hexadecimal()) != 0 || bit + bits() > Long.SIZE) {
             return false;
         }
+        if (shortest == longest) {
+            return hashEven(first, rows, heads, count, bit, hash, hashes);
+        }
         int codeMask = ~(-1 << codeBits());
         int firstBit = bit + codeBits();
         int secondBit = firstBit + first.bits();
@@ -156,6 +161,35 @@ final class Pattern implements Form {
 
     private static @Nullable Word decodeWords(Decoder in, int bytes) {
         return bytes <= 0 ? null : new Word(in.number(), in.number(), in.number(), decodeWords(in, bytes - Long.BYTES));
+    }
+
+    private boolean hashEven(Word first, byte[] rows, int[] heads, int count, int bit, KeyHash hash, long[] hashes) {
+        long all = -1;
+        for (int row = 0; row < count; row++) {
+            long head = Words.get(rows, heads[row]) >>> bit;
+            all &= head;
+            hashes[row] = head >>> 1;
+        }
+        Word second = first.next();
+        long mark = 1L << (longest << 3);
+        long firstVarying = first.varying();
+        long firstConstant = marked(first.constant(), longest, mark);
+        long secondVarying = second == null ? 0 : second.varying();
+        long secondConstant = marked(second == null ? 0 : second.constant(), longest - Long.BYTES, mark);
+        int firstBits = first.bits();
+        firstVarying &= Words.firstBytes(longest);
+        secondVarying &= Words.firstBytes(longest - Long.BYTES);
+        for (int row = 0; row < count; row++) {
+            hashes[row] = hash.ofMarked(
+                    Long.expand(hashes[row], firstVarying) | firstConstant,
+                    Long.expand(hashes[row] >>> firstBits, secondVarying) | secondConstant);
+        }
+        return (all & 1) != 0;
+    }
+
+    /** A word of a key of which so many bytes are left, with the mark if it falls there. */
+    private static long marked(long word, int bytesLeft, long mark) {
+        return (word & Words.firstBytes(bytesLeft)) | (bytesLeft >= 0 && bytesLeft < Long.BYTES ? mark : 0);
     }
 
     private void unpackLengths(byte[] rows, int[] heads, int count, int bit, int[] lengths) {

@@ -129,19 +129,28 @@ public final class IndexLayout {
     }
 
     int group(long hash) {
-        return (int) ((hash >>> (LINE_SHIFT + LINE_BITS) & ~(-1L << GROUP_BITS)) * groups >>> GROUP_BITS);
+        return (int) groupAmong(groups, hash);
     }
 
     int line(long hash, IndexPartition partition) {
         return group(hash) * partition.groupLines() + lineOfWaiting(lineBitsOnTop(hash), partition.groupLines());
     }
 
-    /** All that a row's group needs of it. From the top: the bits that choose its line, its tag, its entry. */
-    long waiting(long hash, long position) {
-        return lineBitsOnTop(hash)
-                | (long) tag(hash) << MAX_ENTRY_BITS
-                | (moreBits(hash) & ~(-1L << MAX_ENTRY_BITS))
-                | position;
+    /** As {@link #group}, in a form of which the compiler makes vector code. */
+    void groupsOf(long[] hashes, int count, long[] out) {
+        long groups = this.groups;
+        for (int row = 0; row < count; row++) {
+            out[row] = groupAmong(groups, hashes[row]);
+        }
+    }
+
+    /** Leaves what a row's group needs of each hash. From the top: the bits that choose its line, its tag, its entry at position 0. */
+    void toWaiting(long[] hashes, int count) {
+        for (int row = 0; row < count; row++) {
+            long hash = hashes[row];
+            hashes[row] =
+                    lineBitsOnTop(hash) | tag(hash) << MAX_ENTRY_BITS | (moreBits(hash) & ~(-1L << MAX_ENTRY_BITS));
+        }
     }
 
     /** Within its group. */
@@ -187,8 +196,13 @@ public final class IndexLayout {
         return hash >>> Byte.SIZE << positionBits;
     }
 
-    static int tag(long hash) {
-        return Math.max(1, (int) hash & 0xff);
+    private static long groupAmong(long groups, long hash) {
+        return (hash >>> (LINE_SHIFT + LINE_BITS) & ~(-1L << GROUP_BITS)) * groups >>> GROUP_BITS;
+    }
+
+    /** The lowest byte, or 1 for 0. */
+    static long tag(long hash) {
+        return (hash & 0xff) | ((hash & 0xff) - 1) >>> 63;
     }
 
     private static int zeros(long word) {

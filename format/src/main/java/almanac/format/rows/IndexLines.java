@@ -12,6 +12,13 @@ final class IndexLines {
     /** With their slots, so many fit the first cache. */
     private static final int LINES_AT_ONCE = 128;
 
+    /** About one row in a hundred of a usual group meets another in it. */
+    private static final int SIEVE_BITS = 18;
+
+    private static final int MOST_SUSPECTS = 256;
+
+    private final long[] sieve = new long[(1 << SIEVE_BITS) / Long.SIZE];
+    private final long[] suspects = new long[MOST_SUSPECTS];
     private final IndexLayout layout;
     private final int groupLines;
     private final long salt;
@@ -28,6 +35,7 @@ final class IndexLines {
     /** How many of the first are filled by rows that had no room in earlier lines. */
     private int spilled;
 
+    private int groupEnd;
     private int written;
 
     IndexLines(IndexLayout layout, int partition, int groupLines, Output output) {
@@ -38,15 +46,26 @@ final class IndexLines {
         nextSlots = new int[groupLines];
     }
 
-    /** Writes the next group. Its rows are as {@link IndexLayout#waiting} has them, and differ in their keys. */
-    void add(long[] rows, int from, int to) {
-        int groupSlots = groupLines * layout.slots;
-        count(rows, from, to);
-        int end = Math.max(groupSlots, allot());
-        clearUpTo(end);
+    /**
+     * Puts the next group's rows, as {@link IndexLayout#toWaiting} has them, into their slots. Returns whether two of them may have one key.
+     * It can then be called again, without the repeats.
+     */
+    boolean arrange(long[] rows, int from, int to) {
+        int suspected = count(rows, from, to);
+        groupEnd = Math.max(groupLines * layout.slots, allot());
+        clearUpTo(groupEnd);
         place(rows, from, to);
+        boolean mayRepeat = suspected > MOST_SUSPECTS;
+        for (int at = 0; at < suspected && !mayRepeat; at++) {
+            mayRepeat = hasTwin(suspects[at]);
+        }
+        return mayRepeat;
+    }
+
+    void writeGroup() {
+        int groupSlots = groupLines * layout.slots;
         write(groupLines);
-        spilled = end - groupSlots;
+        spilled = groupEnd - groupSlots;
         System.arraycopy(slots, groupSlots, slots, 0, spilled);
     }
 
@@ -58,12 +77,36 @@ final class IndexLines {
         return written;
     }
 
-    private void count(long[] rows, int from, int to) {
+    /** Also returns how many rows have the top bits of an earlier one. */
+    private int count(long[] rows, int from, int to) {
         int[] counts = nextSlots;
+        long[] sieve = this.sieve;
         Arrays.fill(counts, 0);
-        for (int row = from; row < to; row++) {
-            counts[IndexLayout.lineOfWaiting(rows[row], counts.length)]++;
+        Arrays.fill(sieve, 0);
+        int suspected = 0;
+        for (int at = from; at < to; at++) {
+            long row = rows[at];
+            counts[IndexLayout.lineOfWaiting(row, counts.length)]++;
+            int bit = (int) (row >>> (Long.SIZE - SIEVE_BITS));
+            long before = sieve[bit >>> 6];
+            long after = before | 1L << bit;
+            sieve[bit >>> 6] = after;
+            if (before == after) {
+                suspects[suspected++ & (MOST_SUSPECTS - 1)] = row;
+            }
         }
+        return suspected;
+    }
+
+    /** Whether another row of its line has all the same bits of the hash. */
+    private boolean hasTwin(long row) {
+        int line = IndexLayout.lineOfWaiting(row, groupLines);
+        long ofHash = ~layout.positionOf(-1);
+        int alike = 0;
+        for (int slot = line == 0 ? spilled : nextSlots[line - 1]; slot < nextSlots[line]; slot++) {
+            alike += ((slots[slot] ^ row) & ofHash) == 0 ? 1 : 0;
+        }
+        return alike > 1;
     }
 
     /** Returns where the last line's rows end. */

@@ -45,8 +45,11 @@ public final class IndexWriter {
         int groupLines = layout.groupLinesFor(waiting.count());
         IndexLines lines = new IndexLines(layout, partition, groupLines, output);
         for (int group = 0; group < layout.groups; group++) {
-            waiting.dropRepeats(group);
-            lines.add(waiting.array(), waiting.start(group), waiting.end(group));
+            if (lines.arrange(waiting.array(), waiting.start(group), waiting.end(group))) {
+                waiting.dropRepeats(group);
+                var _ = lines.arrange(waiting.array(), waiting.start(group), waiting.end(group));
+            }
+            lines.writeGroup();
         }
         int count = lines.finish();
         long salt = layout.salt(partition);

@@ -1,5 +1,6 @@
 package almanac.format.rows;
 
+import almanac.format.codec.PackedKeys;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Deque;
@@ -19,6 +20,7 @@ final class WaitingRows {
     /** Megabytes, which serve partition after partition, since fresh memory would cost more than the work. */
     private static final Deque<WeakReference<long[]>> SPARES = new ConcurrentLinkedDeque<>();
 
+    private final long[] groups = new long[PackedKeys.MAX_ROWS];
     private final OpenRows rows;
     private final IndexLayout layout;
     private final DuplicateList duplicates;
@@ -31,7 +33,7 @@ final class WaitingRows {
 
     private final int[] distinct;
 
-    /** Each as {@link IndexLayout#waiting} has it. */
+    /** Each as {@link IndexLayout#toWaiting} has it. */
     private long[] waiting;
 
     private int groupRoom;
@@ -55,15 +57,17 @@ final class WaitingRows {
         Arrays.setAll(ends, this::start);
     }
 
-    /** Adds rows whose positions are so far beyond {@code first}. A key's rows come in order. */
+    /** Adds rows whose positions are so far beyond {@code first}. A key's rows come in order. It writes over the hashes. */
     void add(long[] hashes, long first, int[] places, int count) {
         addedSinceLoad += count;
         if (addedSinceLoad > ends.length * (ROWS_PER_CACHE_LINE - 2)) {
             addedSinceLoad = 0;
             loadAhead();
         }
+        layout.groupsOf(hashes, count, groups);
+        layout.toWaiting(hashes, count);
         for (int row = enlist(hashes, first, places, 0, count); row < count; ) {
-            int full = layout.group(hashes[row]);
+            int full = (int) groups[row];
             dropRepeats(full);
             if (distinct[full] >= groupRoom - groupRoom / 32) {
                 grow();
@@ -156,20 +160,19 @@ final class WaitingRows {
     }
 
     /** Stops at a row whose group is full, and returns its number. */
-    private int enlist(long[] hashes, long first, int[] places, int row, int count) {
-        IndexLayout layout = this.layout;
+    private int enlist(long[] entries, long first, int[] places, int row, int count) {
+        long[] groups = this.groups;
         long[] waiting = this.waiting;
         int[] ends = this.ends;
         int groupRoom = this.groupRoom;
         for (; row < count; row++) {
-            long hash = hashes[row];
-            int group = layout.group(hash);
+            int group = (int) groups[row];
             int end = ends[group];
             if (end == (group + 1) * groupRoom) {
                 break;
             }
             ends[group] = end + 1;
-            waiting[end] = layout.waiting(hash, first + places[row]);
+            waiting[end] = entries[row] | (first + places[row]);
         }
         return row;
     }

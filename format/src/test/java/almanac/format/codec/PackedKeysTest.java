@@ -1,0 +1,51 @@
+package almanac.format.codec;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.format.cells.KeyHash;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PackedKeysTest {
+    private final KeyHash hash = new KeyHash(7);
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 7, 8, 9, 12, 15, 16})
+    void keysOfOneLengthHaveTheirOwnHashesAndStripesEvenBesideOneThatDoesNotFit(int length) {
+        List<byte[]> keys = new ArrayList<>();
+        while (keys.size() < 5000) {
+            keys.add(random.ints(length, 0, 10)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining())
+                    .getBytes(US_ASCII));
+        }
+        Codec codec = new Learner(0).codecFor(chunkOf(keys));
+        keys.get(1234)[length - 1] = '~';
+        Stripes stripes = new ChunkPacker()
+                .pack(chunkOf(keys), hash, Learner.fixedOn(codec))
+                .stripes();
+        var expected = keys.stream().map(hash::of).collect(Collectors.groupingBy(Stripes::of));
+        PackedKeys packed = new PackedKeys(hash);
+        for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+            List<Long> hashes = new ArrayList<>();
+            for (int at = stripes.start(stripe); at < stripes.end(stripe); ) {
+                at = packed.read(codec, /* isEven= */ false, stripes.array(), at, stripes.end(stripe));
+                Arrays.stream(packed.hashes(), 0, packed.count()).forEach(hashes::add);
+            }
+            assertThat(hashes).isEqualTo(expected.getOrDefault(stripe, List.of()));
+        }
+    }
+
+    private static Chunk chunkOf(List<byte[]> keys) {
+        ChunkBuffer rows = new ChunkBuffer();
+        keys.forEach(key -> rows.add(key, new byte[0]));
+        return rows.chunk();
+    }
+}
