@@ -19,7 +19,7 @@ class LayersTest {
             format bytes cells keyed codec legacy rows view rule snapshot
             engine core port task admit cluster catalog storage node tenant history copy rebase \
                 protocol lookup commit build upload maintain clean place members
-            readers options gzip csv parquet parse
+            readers options gzip zstd csv parquet parse
             server disk config net store compress copy identity s3 pointer http resp node backup
             client
             sync

@@ -1,10 +1,9 @@
 package almanac.cli.upload;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 
@@ -22,28 +22,38 @@ final class Fingerprints {
 
     private static final int READ_BYTES = 256 << 10;
 
-    /** XXH3, for a stream. */
+    /** Two CRCs of different polynomials. The processor sums them at once, while a hash in Java would first have to be compiled. */
     static final class Running implements Checksum {
-        private final HashStream64 hash = Hashing.xxh3_64().hashStream();
+        private final Checksum high = new CRC32C();
+        private final Checksum low = new CRC32();
 
         @Override
         public void update(int value) {
-            hash.putByte((byte) value);
+            high.update(value);
+            low.update(value);
         }
 
         @Override
         public void update(byte[] bytes, int offset, int length) {
-            hash.putBytes(bytes, offset, length);
+            high.update(bytes, offset, length);
+            low.update(bytes, offset, length);
+        }
+
+        @Override
+        public void update(ByteBuffer bytes) {
+            high.update(bytes.duplicate());
+            low.update(bytes);
         }
 
         @Override
         public long getValue() {
-            return hash.getAsLong();
+            return high.getValue() << Integer.SIZE | low.getValue();
         }
 
         @Override
         public void reset() {
-            hash.reset();
+            high.reset();
+            low.reset();
         }
     }
 
@@ -61,10 +71,10 @@ final class Fingerprints {
 
     /** Their order counts. */
     static long ofAll(LongStream fingerprints) {
-        return Hashing.xxh3_64()
-                .hashStream()
-                .putLongArray(fingerprints.toArray())
-                .getAsLong();
+        Running all = new Running();
+        fingerprints.forEachOrdered(
+                each -> all.update(ByteBuffer.allocate(Long.BYTES).putLong(0, each)));
+        return all.getValue();
     }
 
     /** Images and packages may give all builds the same path and times. The jars' manifests name the libraries' versions. */
@@ -81,13 +91,13 @@ final class Fingerprints {
 
     private static long ofRange(FileChannel file, long from) {
         Running hash = new Running();
-        ByteBuffer piece = ByteBuffer.allocate(READ_BYTES);
-        try {
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer piece = arena.allocate(READ_BYTES).asByteBuffer();
             for (long done = 0; done < RANGE_BYTES; done += piece.position()) {
                 if (file.read(piece.clear().limit((int) Math.min(READ_BYTES, RANGE_BYTES - done)), from + done) < 0) {
                     break;
                 }
-                hash.update(piece.array(), 0, piece.position());
+                hash.update(piece.flip());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Some whole rows of a file, under the header that makes them a file of their own. Numbers count from 1.
  *
  * @param rows null if they are to be read from the file, at {@code offset}
+ * @param release may be run once, when the rows are no longer needed. They are then overwritten
  */
-record Part(int number, byte[] top, @Nullable List<Slice> rows, long offset, long rowBytes) {
+record Part(int number, byte[] top, @Nullable List<Slice> rows, long offset, long rowBytes, Runnable release) {
 
     List<Slice> text() {
         List<Slice> text = new ArrayList<>(requireNonNull(rows));

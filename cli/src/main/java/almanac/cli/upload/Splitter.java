@@ -1,6 +1,7 @@
 package almanac.cli.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElseGet;
 
 import almanac.engine.core.Encoding;
 import almanac.engine.core.Limits;
@@ -15,8 +16,11 @@ import almanac.readers.csv.TextInput;
 import almanac.readers.gzip.Inflaters;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Splitter implements AutoCloseable {
     private static final int LARGEST_READ_BYTES = 256 << 10;
-    private static final int LARGEST_GZIP_BYTES = 4 << 20;
+    private static final int LARGEST_ZIPPED_BYTES = 4 << 20;
+
+    /** More would outrun the thread that cuts. */
+    private static final ForkJoinPool INFLATING =
+            new ForkJoinPool(Math.min(12, ForkJoinPool.getCommonPoolParallelism()));
 
     private final InputStream source;
     private final TextInput text;
@@ -35,8 +43,17 @@ final class Splitter implements AutoCloseable {
     private final int readBytes;
     private final Header header;
     private final RecordCutter cutter;
-    private final boolean isGzip;
+    private final boolean isZipped;
     private final boolean isVerbatim;
+
+    /** Buffers for unzipped text. A part outlives collections, each of which would copy new ones. */
+    private final Queue<Encoder> spares = new ConcurrentLinkedQueue<>();
+
+    private final List<Encoder> lent = new ArrayList<>();
+
+    /** Whether the text that is read is needed only for the next part. */
+    private boolean isLending;
+
     private long offset;
     private int parts;
     private boolean finished;
@@ -51,11 +68,9 @@ final class Splitter implements AutoCloseable {
         this.source = source;
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
-        this.isGzip = dialect.encoding().compression() == Encoding.Compression.GZIP;
+        this.isZipped = dialect.encoding().compression() != Encoding.Compression.NONE;
         Inflaters inflaters = new Inflaters(
-                ForkJoinPool.commonPool(),
-                ForkJoinPool.getCommonPoolParallelism(),
-                Runtime.getRuntime().maxMemory() / 12);
+                INFLATING, INFLATING.getParallelism(), Runtime.getRuntime().maxMemory() / 12);
         this.text = new TextInput(dialect, Limits.UPLOAD_BYTES, inflaters, _ -> {});
         HeaderSearch search = new HeaderSearch(dialect, 1);
         Header found = null;
@@ -69,6 +84,7 @@ final class Splitter implements AutoCloseable {
         this.isVerbatim = text.isVerbatim() && dialect.layout().hasStandardRows();
         this.offset = text.bytes() - search.rest().length();
         cutter.add(search.rest(), text.ended());
+        isLending = dialect.layout().hasStandardRows();
     }
 
     /**
@@ -116,7 +132,9 @@ final class Splitter implements AutoCloseable {
 
     private Part part(@Nullable List<Slice> rows, long bytes) {
         offset += bytes;
-        return new Part(++parts, top(cutter.takeComments()), rows, offset - bytes, bytes);
+        List<Encoder> buffers = List.copyOf(lent);
+        lent.clear();
+        return new Part(++parts, top(cutter.takeComments()), rows, offset - bytes, bytes, () -> spares.addAll(buffers));
     }
 
     private byte[] top(SkippedLines comments) {
@@ -124,14 +142,19 @@ final class Splitter implements AutoCloseable {
                 .getBytes(UTF_8);
     }
 
-    /** Cuts fall where reads end. How much gzip gives at a time depends on its threads, so that is evened out. */
+    /** Cuts fall where reads end. How much unzipping gives at a time depends on its threads, so that is evened out. */
     private Slice read(byte @Nullable [] scratch) throws IOException {
         long end = text.bytes() + readBytes;
         Slice next = poll(readBytes, scratch);
-        if (!isGzip || text.bytes() == end) {
+        if (!isZipped) {
             return next;
         }
-        Encoder joined = new Encoder(readBytes).raw(next.array(), next.from(), next.length());
+        Encoder joined = requireNonNullElseGet(spares.poll(), () -> new Encoder(readBytes));
+        joined.clear();
+        joined.raw(next.array(), next.from(), next.length());
+        if (isLending) {
+            lent.add(joined);
+        }
         while (text.bytes() < end && !text.ended()) {
             next = poll((int) (end - text.bytes()), null);
             joined.raw(next.array(), next.from(), next.length());
@@ -142,7 +165,7 @@ final class Splitter implements AutoCloseable {
     private Slice poll(int mostBytes, byte @Nullable [] scratch) throws IOException {
         Slice next;
         while (text.hasRoom() || (next = text.poll(mostBytes)) == null) {
-            byte[] piece = scratch != null ? scratch : new byte[isGzip ? gzipBytes() : readBytes];
+            byte[] piece = scratch != null ? scratch : new byte[isZipped ? zippedBytes() : readBytes];
             int length = source.readNBytes(piece, 0, piece.length);
             sourceBytes += length;
             text.feed(length == piece.length ? piece : Arrays.copyOf(piece, length));
@@ -154,8 +177,8 @@ final class Splitter implements AutoCloseable {
     }
 
     /** This thread alone inflates the block that straddles two pieces, so they should be few. */
-    private int gzipBytes() {
-        return Math.clamp(sourceBytes / 4, readBytes, LARGEST_GZIP_BYTES);
+    private int zippedBytes() {
+        return Math.clamp(sourceBytes / 4, readBytes, LARGEST_ZIPPED_BYTES);
     }
 
     @Override

@@ -15,10 +15,10 @@ import almanac.engine.core.Problem;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
+import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -204,15 +204,24 @@ final class Transfer implements InParts {
     private Runnable sending(Upload upload, Part part, LineMap lines, boolean needed) throws IOException {
         int number = part.number();
         long rowBytes = part.rowBytes();
-        if (part.rows() == null) {
-            Path file = source.path();
-            lines.note(number, () -> Part.countLines(file, part.offset(), rowBytes));
-        } else {
-            // This thread unzips and cuts, which sets the pace.
-            lines.note(number, CompletableFuture.completedFuture(part.rows()).thenApplyAsync(Part::countLines)::join);
-        }
+        List<Slice> rows = part.rows();
+        // This thread unzips and cuts, which sets the pace.
+        CompletableFuture<Long> counted =
+                rows == null ? null : CompletableFuture.supplyAsync(() -> Part.countLines(rows));
+        lines.note(
+                number,
+                counted != null ? counted::join : () -> Part.countLines(source.path(), part.offset(), rowBytes));
         Csv body = body(part, rowBytes);
-        return needed ? () -> upload.putPart(number, body) : () -> meter.skip(rowBytes);
+        return () -> {
+            if (needed) {
+                upload.putPart(number, body);
+            } else {
+                meter.skip(rowBytes);
+            }
+            if (counted != null) {
+                var _ = counted.thenRun(part.release());
+            }
+        };
     }
 
     private Csv body(Part part, long weightBytes) throws IOException {

@@ -12,6 +12,7 @@ import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
+import com.github.luben.zstd.Zstd;
 import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -107,6 +109,30 @@ class SplitterTest {
             }
             assertThat(zipped.next(false)).isNull();
         }
+    }
+
+    @Test
+    void zstdIsCutThereTooAndOnlyAReleasedPartIsOverwritten() throws IOException {
+        byte[] bytes = (TOP + rows(new Random(8)).repeat(8)).getBytes(UTF_8);
+        Dialect dialect = CsvOptions.dialect(Map.of(), Encoding.Compression.ZSTD);
+        Map<Part, String> kept = new HashMap<>();
+        try (Splitter plain = splitter(bytes, false);
+                Splitter zipped =
+                        new Splitter(new ByteArrayInputStream(Zstd.compress(bytes)), dialect, PART_BYTES, List::of)) {
+            for (Part part; (part = plain.next(false)) != null; ) {
+                Part same = zipped.next(false);
+                assertThat(text(same)).isEqualTo(text(part));
+                if (same.number() % 3 == 0) {
+                    kept.put(same, text(part));
+                } else {
+                    same.release().run();
+                }
+            }
+            assertThat(zipped.next(false)).isNull();
+        }
+        assertThat(kept)
+                .hasSizeGreaterThan(3)
+                .allSatisfy((part, text) -> assertThat(text(part)).isEqualTo(text));
     }
 
     @Test

@@ -37,7 +37,7 @@ public final class TextInput implements AutoCloseable {
         unzipper = switch (dialect.encoding().compression()) {
             case NONE -> null;
             case GZIP -> new Gunzip(inflaters);
-            case ZSTD -> new Unzstd();
+            case ZSTD -> new Unzstd(inflaters);
         };
     }
 

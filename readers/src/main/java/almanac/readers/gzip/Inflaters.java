@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
-/** The threads and the memory with which all {@link GzipStream}s work ahead. One that gets none goes on alone. Any thread. */
+/** The threads and the memory with which all streams of gzip or zstd work ahead. One that gets none goes on alone. Any thread. */
 public final class Inflaters {
     public static final Inflaters NONE = new Inflaters(Runnable::run, 0, 0);
 
@@ -19,7 +19,7 @@ public final class Inflaters {
     /** While one is inflated, another waits to be resolved or taken. */
     private static final int STRETCHES_A_THREAD = 2;
 
-    final Executor threads;
+    public final Executor threads;
     private final Semaphore room;
     private final Deque<SoftReference<Stretch>> spares = new ConcurrentLinkedDeque<>();
 
@@ -30,15 +30,15 @@ public final class Inflaters {
     }
 
     /** For so many stretches. */
-    int room() {
+    public int room() {
         return room.availablePermits();
     }
 
-    boolean tryReserve() {
+    public boolean tryReserve() {
         return room.tryAcquire();
     }
 
-    void release() {
+    public void release() {
         room.release();
     }
 

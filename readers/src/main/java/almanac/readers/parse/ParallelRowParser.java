@@ -9,6 +9,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.DigestKind;
 import almanac.engine.port.RowParser;
+import almanac.readers.gzip.Inflaters;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
@@ -69,6 +70,11 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
         } catch (AlmanacException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** For a body that is unzipped before it gets here. */
+    public Inflaters inflaters() {
+        return lanes.inflaters;
     }
 
     /** The text and pages that are in memory now, or whose rows have not been taken yet. */

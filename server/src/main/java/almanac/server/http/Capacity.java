@@ -5,6 +5,7 @@ import almanac.engine.Tables;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.PartLine;
 import almanac.engine.tenant.Tokens;
+import almanac.readers.gzip.Inflaters;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -18,10 +19,12 @@ final class Capacity {
             Thread.ofPlatform().name("http-worker-", 1).daemon().factory());
 
     private final Engine engine;
+    private final Inflaters inflaters;
     private final long stallMillis;
     private final PartLine parts;
 
-    Capacity(Engine engine, long stallMillis) {
+    Capacity(Engine engine, Inflaters inflaters, long stallMillis) {
+        this.inflaters = inflaters;
         this.engine = engine;
         this.stallMillis = stallMillis;
         this.parts = new PartLine(engine.node().scheduler(), engine.budget());
@@ -30,6 +33,10 @@ final class Capacity {
     /** Threads for parsing and rendering what is too large for an event loop. */
     Executor workers() {
         return workers;
+    }
+
+    Inflaters inflaters() {
+        return inflaters;
     }
 
     /** How long a client may keep a request waiting for its body. */

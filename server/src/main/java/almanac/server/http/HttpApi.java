@@ -12,6 +12,7 @@ import almanac.engine.core.Limits;
 import almanac.engine.protocol.EditRights;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Grant.Access;
+import almanac.readers.gzip.Inflaters;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.IdleConnections;
@@ -63,12 +64,18 @@ public final class HttpApi {
     private final AtomicInteger requestsInHand = new AtomicInteger();
     private volatile boolean stopping;
 
-    public HttpApi(Roster roster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {
+    public HttpApi(
+            Roster roster,
+            NodeConfig self,
+            PeerNetwork network,
+            Engine engine,
+            Operations operations,
+            Inflaters inflaters) {
         this.self = self;
         this.network = network;
         this.engine = engine;
         this.operations = operations;
-        capacity = new Capacity(engine, 1000 * roster.atStart().setting("stall_seconds", 60));
+        capacity = new Capacity(engine, inflaters, 1000 * roster.atStart().setting("stall_seconds", 60));
         audit = new AuditLog(engine.tokens(), network);
         overload = new Overload(engine.node()::nowMillis);
         forwarder = new Forwarder(roster, network, engine);

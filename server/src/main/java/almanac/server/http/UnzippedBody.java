@@ -10,6 +10,7 @@ import almanac.readers.csv.Unzstd;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,12 @@ final class UnzippedBody implements Body, AutoCloseable {
     private final Executor workers;
     private final Budget budget;
     private final StreamCharge charge;
-    private final Unzstd zstd = new Unzstd();
+    private final Unzstd zstd;
     private volatile @Nullable CompletableFuture<byte[]> ahead;
+
+    /** Asked for before it is needed, so that other threads can work ahead. */
+    private @Nullable CompletableFuture<byte[]> earlyInput;
+
     private int inputBytes;
     private long bytesBeforeInput;
 
@@ -43,6 +48,7 @@ final class UnzippedBody implements Body, AutoCloseable {
     UnzippedBody(Body zipped, int part, Exchange exchange) {
         this.zipped = zipped;
         this.part = part;
+        this.zstd = new Unzstd(exchange.capacity.inflaters());
         this.workers = exchange.capacity.workers();
         this.budget = exchange.capacity.budget();
         this.charge = new StreamCharge(exchange.charge(), MOST_HELD_BYTES);
@@ -87,7 +93,7 @@ final class UnzippedBody implements Body, AutoCloseable {
                     piece.complete(output);
                     return;
                 }
-                zipped.next().whenComplete((more, failure) -> {
+                nextInput().whenComplete((more, failure) -> {
                     if (failure == null) {
                         continueInto(piece, more);
                     } else {
@@ -113,7 +119,7 @@ final class UnzippedBody implements Body, AutoCloseable {
             piece.completeExceptionally(flaw);
             return;
         }
-        var _ = zipped.next()
+        var _ = nextInput()
                 .thenAcceptAsync(
                         more -> {
                             Limits.checkUpload(/* rows= */ 0, skippedBytes + more.length);
@@ -124,6 +130,24 @@ final class UnzippedBody implements Body, AutoCloseable {
                     piece.completeExceptionally(failure);
                     return null;
                 });
+    }
+
+    private synchronized CompletableFuture<byte[]> nextInput() {
+        CompletableFuture<byte[]> early = earlyInput;
+        earlyInput = null;
+        return early != null ? early : zipped.next();
+    }
+
+    /** The body's end, or its failure, waits for its turn. */
+    private void feedAhead() {
+        while (zstd.hasRoom()) {
+            CompletableFuture<byte[]> input = nextInput();
+            if (input.state() != Future.State.SUCCESS || input.resultNow().length == 0) {
+                earlyInput = input;
+                return;
+            }
+            zstd.feed(input.resultNow());
+        }
     }
 
     private synchronized byte[] unzip(byte @Nullable [] input) {
@@ -146,6 +170,7 @@ final class UnzippedBody implements Body, AutoCloseable {
             bytesBeforeInput = bytes;
             inputBytes = input.length;
         }
+        feedAhead();
         // A piece that isn't filled must be copied, so the last one is to be small. Past the guess they double.
         long pieceBytes = Math.abs(likelyBytes - bytes) - LEAST_PIECE_BYTES / 2;
         Slice output = zstd.poll(Math.clamp(pieceBytes, LEAST_PIECE_BYTES, MOST_PIECE_BYTES));

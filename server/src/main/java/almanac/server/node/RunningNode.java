@@ -15,6 +15,7 @@ import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
 import almanac.format.rule.Terms;
+import almanac.readers.gzip.Inflaters;
 import almanac.readers.parse.ParallelRowParser;
 import almanac.readers.parse.Spools;
 import almanac.server.compress.CompressingStore;
@@ -254,7 +255,8 @@ public final class RunningNode implements AutoCloseable {
         });
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
         NodeOperations operations = new NodeOperations(engine, network, status, disk);
-        HttpApi http = new HttpApi(roster, self, network, engine, operations);
+        HttpApi http = new HttpApi(
+                roster, self, network, engine, operations, parser == null ? Inflaters.NONE : parser.inflaters());
         Vertx httpLoops = PeerNetwork.eventLoops(loops);
         IdleConnections idle = own(new IdleConnections(engine.budget()));
         http.listen(httpLoops, loops, idle);
