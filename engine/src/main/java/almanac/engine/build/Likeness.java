@@ -11,7 +11,6 @@ import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
 import almanac.format.cells.Keys;
 import almanac.format.cells.Schema;
-import almanac.format.rows.NumberedRows;
 import almanac.format.rows.PackedFrame;
 import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
@@ -35,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Likeness {
     private static final int SAMPLE_ROWS = 48;
+    private static final int SHUFFLED_SAMPLE_ROWS = 4096;
     /** While the first sample takes long, a chunk goes through this often, so that the sender doesn't give up. */
     private static final long CHUNK_PAUSE_MILLIS = 2000;
 
@@ -126,12 +126,7 @@ public final class Likeness {
 
     /** Whether the table's file has most rows of a frame, as they are. False if that can't be found out cheaply. */
     boolean looksAlike(Table table, PackedFrame frame) {
-        Map<Key, byte[]> sample = new LinkedHashMap<>();
-        frame.sample(SAMPLE_ROWS, at -> {
-            while (at.next()) {
-                sample.put(Key.of(table.hash(), at.key()), at.value());
-            }
-        });
+        Map<Key, byte[]> sample = sampleOf(table, frame, SAMPLE_ROWS);
         FileRows.Source source = new FileRows.Source(
                 upload.table(), table.snapshot().seed(), table.base().file(), false);
         Map<Key, byte[]> old = new HashMap<>();
@@ -144,29 +139,41 @@ public final class Likeness {
             nextSampleBytes = 0;
             return false;
         }
-        long others = sample.entrySet().stream()
-                .filter(row -> !Arrays.equals(row.getValue(), old.get(row.getKey())))
-                .count();
-        if (100 * others > (long) sample.size() * node.sizes().differencePercent()) {
+        if (100 * changedAmong(sample, old)
+                > (long) sample.size() * node.sizes().differencePercent()) {
             return false;
         }
-        if (DifferenceRoom.areLookupsDear(source.file()) && isShuffled(source, List.copyOf(sample.keySet()))) {
-            whyWhole = "its rows are in another order than the last one's";
-            return false;
+        if (DifferenceRoom.areLookupsDear(source.file())) {
+            Tasks.attempt("sample the order", () -> stopIfShuffled(table, source, frame, List.copyOf(sample.keySet())));
         }
         return true;
     }
 
-    private boolean isShuffled(FileRows.Source source, List<Key> sample) {
-        boolean[] isShuffled = {false};
-        Tasks.attempt("sample the order", () -> {
-            NumberedRows rows = node.fileRows()
-                    .findNumbered(
-                            source,
-                            Keys.of(sample.size(), index -> sample.get(index).bytes()));
-            isShuffled[0] = rows.areScattered();
+    /** A file that may have no change is compared all the same, since only that tells whether it is a repeat. */
+    private void stopIfShuffled(Table table, FileRows.Source source, PackedFrame frame, List<Key> sample) {
+        Keys keys = Keys.of(sample.size(), index -> sample.get(index).bytes());
+        if (node.fileRows().findNumbered(source, keys).areScattered()) {
+            Map<Key, byte[]> more = node.compute(() -> sampleOf(table, frame, SHUFFLED_SAMPLE_ROWS));
+            if (changedAmong(more, node.fileRows().find(source, more.keySet(), Lane.BULK)) > 0) {
+                stopSince("its rows are in another order than the last one's");
+            }
+        }
+    }
+
+    private static Map<Key, byte[]> sampleOf(Table table, PackedFrame frame, int rows) {
+        Map<Key, byte[]> sample = new LinkedHashMap<>();
+        frame.sample(rows, at -> {
+            while (at.next()) {
+                sample.put(Key.of(table.hash(), at.key()), at.value());
+            }
         });
-        return isShuffled[0];
+        return sample;
+    }
+
+    private static long changedAmong(Map<Key, byte[]> sample, Map<Key, byte[]> old) {
+        return sample.entrySet().stream()
+                .filter(row -> !Arrays.equals(row.getValue(), old.get(row.getKey())))
+                .count();
     }
 
     /** The rest of the file is saved whole. */
@@ -201,7 +208,8 @@ public final class Likeness {
             samples++;
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
             deciding = node.scheduler()
-                    .spawn(() -> looksAlike(table, chunk.frames().getFirst()) && begin(table));
+                    .spawn(() ->
+                            looksAlike(table, chunk.frames().getFirst()) && stage instanceof Sampling && begin(table));
         }
         // All parts wait for the first sample. A file that didn't start alike seldom becomes so, and waits for no
         // other.
