@@ -41,6 +41,17 @@ public record Family<T>(
         return prefix + name;
     }
 
+    /** One record of a whole map, which is read no further. */
+    public @Nullable T find(PointerStore.Changes map, String name) {
+        String key = key(name);
+        for (PointerStore.Change change : map.changes()) {
+            if (change.key().equals(key) && change.value() != null) {
+                return decoder.apply(change.value());
+            }
+        }
+        return null;
+    }
+
     /** This family's records in a whole map, by name. */
     public SortedMap<String, T> in(PointerStore.Changes map) {
         SortedMap<String, T> records = new TreeMap<>();

@@ -58,7 +58,7 @@ public record Membership(long epoch, List<Entry> nodes, List<String> voters, Sto
 
     /** Null for a map that this release has yet to start from. */
     public static @Nullable Membership of(PointerStore.Changes map) {
-        return FAMILY.in(map).get("");
+        return FAMILY.find(map, "");
     }
 
     /** The listener is told of the first record and of each change, in the task that applied it. It must not wait. */

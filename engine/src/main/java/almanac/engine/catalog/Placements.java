@@ -1,8 +1,8 @@
 package almanac.engine.catalog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,7 +38,7 @@ public final class Placements {
         }
     }
 
-    private final Map<ByteBuffer, Alike> byBytes = new LinkedHashMap<>();
+    private final Map<String, Alike> byBytes = new LinkedHashMap<>();
     private final Deque<Change> log = new ArrayDeque<>();
     private long loggedAfter;
     private int count;
@@ -93,7 +93,7 @@ public final class Placements {
     }
 
     Alike add(byte[] bytes, boolean tableExists) {
-        Alike alike = byBytes.computeIfAbsent(ByteBuffer.wrap(bytes), _ -> new Alike(bytes));
+        Alike alike = byBytes.computeIfAbsent(keyOf(bytes), _ -> new Alike(bytes));
         count++;
         changes++;
         alike.records++;
@@ -102,17 +102,22 @@ public final class Placements {
     }
 
     void remove(byte[] bytes, boolean tableExists) {
-        Alike alike = requireNonNull(byBytes.get(ByteBuffer.wrap(bytes)));
+        Alike alike = requireNonNull(byBytes.get(keyOf(bytes)));
         count--;
         changes++;
         alike.tables -= tableExists ? 1 : 0;
         if (--alike.records == 0) {
-            byBytes.remove(ByteBuffer.wrap(bytes));
+            byBytes.remove(keyOf(bytes));
         }
     }
 
     /** A table with that placement has been made or dropped. */
     void setExists(byte[] bytes, boolean exists) {
-        requireNonNull(byBytes.get(ByteBuffer.wrap(bytes))).tables += exists ? 1 : -1;
+        requireNonNull(byBytes.get(keyOf(bytes))).tables += exists ? 1 : -1;
+    }
+
+    /** Java hashes a string many bytes at a time, and a buffer one by one. */
+    private static String keyOf(byte[] bytes) {
+        return new String(bytes, ISO_8859_1);
     }
 }

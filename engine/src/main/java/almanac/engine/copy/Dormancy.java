@@ -69,7 +69,7 @@ final class Dormancy {
     private final Signal changed = new Signal();
 
     /** By the very strings that the mirror has. */
-    private final Map<String, Sleeper> sleepers = new HashMap<>();
+    private Map<String, Sleeper> sleepers = new HashMap<>();
 
     private final Set<TableName> readBeforeSleep = new LinkedHashSet<>();
     private int mostAwake = Integer.MAX_VALUE;
@@ -101,10 +101,12 @@ final class Dormancy {
      * Takes over the copies that were dormant when the node stopped, and erases those that are no longer current. Only then does
      * it put others away.
      *
+     * @param tables about how many this node should have
      * @param wanted gives the pointer at which this node should have a table, if it should
      */
-    Restless start(Function<String, @Nullable Versioned<Pointer>> wanted) {
+    Restless start(int tables, Function<String, @Nullable Versioned<Pointer>> wanted) {
         Restless restless = new Restless(new ArrayList<>(), new ArrayList<>());
+        sleepers = HashMap.newHashMap(tables);
         Tasks.attempt("read the idle copies", () -> {
             for (List<Shelf.Kept> some = scheduler.await(disk.shelf().inherit()); !some.isEmpty(); ) {
                 CompletableFuture<List<Shelf.Kept>> next = disk.shelf().inherit();
@@ -124,29 +126,28 @@ final class Dormancy {
             List<Shelf.Kept> some, Function<String, @Nullable Versioned<Pointer>> wanted, Restless restless) {
         for (Shelf.Kept kept : some) {
             Bundles.Current current = Bundles.ifCurrent(kept.thing(), wanted);
-            if (current == null || has(current.pointer().name())) {
+            if (current == null || !takeOver(current, kept.slot(), restless)) {
                 disk.shelf().erase(kept.slot());
-            } else {
-                inherit(current, kept.slot(), restless);
             }
         }
     }
 
-    private void inherit(Bundles.Current current, long slot, Restless restless) {
-        Versioned<Pointer> pointer = current.pointer();
-        boolean lags = current.generation() != pointer.generation();
-        if (lags || current.waking() != Bundles.Waking.WHEN_USED) {
-            TableName name = TableName.parse(pointer.name());
-            if (lags && !standstills.stoodAt(name, current.generation())) {
-                disk.shelf().erase(slot);
-                return;
-            }
-            (lags || current.waking() == Bundles.Waking.AT_ONCE ? restless.atOnce() : restless.soon()).add(name);
-            if (lags) {
-                laggards.add(name);
-            }
+    private boolean takeOver(Bundles.Current current, long slot, Restless restless) {
+        String table = current.pointer().name();
+        boolean lags = current.generation() != current.pointer().generation();
+        if ((lags && !standstills.stoodAt(TableName.parse(table), current.generation()))
+                || sleepers.putIfAbsent(table, new Sleeper(current.generation(), current.version(), slot)) != null) {
+            return false;
         }
-        sleepers.put(pointer.name(), new Sleeper(current.generation(), current.version(), slot));
+        if (lags) {
+            laggards.add(TableName.parse(table));
+        }
+        if (lags || current.waking() == Bundles.Waking.AT_ONCE) {
+            restless.atOnce().add(TableName.parse(table));
+        } else if (current.waking() == Bundles.Waking.SOON) {
+            restless.soon().add(TableName.parse(table));
+        }
+        return true;
     }
 
     /** After the first loads, which it would only hold up. */

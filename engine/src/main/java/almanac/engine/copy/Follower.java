@@ -141,7 +141,8 @@ final class Follower {
 
     /** The listing is lazy, so that reading the mirror and reading the store overlap. */
     private void loadAll() {
-        Dormancy.Restless restless = dormancy.start(name -> holders.has(self, name) ? existing(name) : null);
+        Dormancy.Restless restless =
+                dormancy.start(catalog.tableRecords() / 2, name -> holders.has(self, name) ? existing(name) : null);
         restless.atOnce().forEach(this::wake);
         Iterator<Copy> all = holders.tablesOf(self, name -> !dormancy.has(name))
                 .filter(name -> copies.get(name) == null && !dormancy.has(name))

@@ -22,12 +22,8 @@ public record Point(Identity identity, long revision) {
 
     /** Of a whole map. Null if that was only just formatted, or is from before maps had an identity. */
     public static @Nullable Point of(Changes map) {
-        String key = Identity.FAMILY.key("");
-        return map.changes().stream()
-                .filter(change -> change.key().equals(key) && change.value() != null)
-                .findAny()
-                .map(change -> new Point(Identity.FAMILY.decoder().apply(change.value()), map.revision()))
-                .orElse(null);
+        Identity identity = Identity.FAMILY.find(map, "");
+        return identity == null ? null : new Point(identity, map.revision());
     }
 
     public static Point read(byte[] bytes) {

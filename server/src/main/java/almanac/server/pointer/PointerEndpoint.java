@@ -30,7 +30,7 @@ final class PointerEndpoint implements AutoCloseable {
     /** Enough that a swap waits for only a part of a round of the feed. */
     private static final int EVENT_LOOPS = 4;
 
-    private static final int PIECE_BYTES = 128 << 10;
+    private static final int PIECE_BYTES = 512 << 10;
 
     private static final int IDLE_CONNECTION_SECONDS = 120;
 
