@@ -55,6 +55,12 @@ public final class Cbor {
 
     private Cbor() {}
 
+    /** Spares a type's first use some milliseconds. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.writerFor(type);
+        var _ = MAPPER.readerFor(type);
+    }
+
     public static byte[] encode(Object value) {
         return encode(value, new Encoder()).toBytes();
     }

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of an uploaded file as they arrive. They come no faster than they are asked for. */
 public interface Body {
@@ -19,6 +20,11 @@ public interface Body {
      */
     default Optional<CompletableFuture<Body>> unasked() {
         return Optional.empty();
+    }
+
+    /** Of a piece that it has given, if it has made one. Any thread. */
+    default @Nullable Survey surveyOf(byte[] piece) {
+        return null;
     }
 
     /** Whether it fails by its end if it was damaged on its way. */

@@ -5,12 +5,13 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.port.Body;
 import almanac.engine.port.Scheduler;
+import almanac.engine.port.Survey;
 import almanac.engine.protocol.Outcome.BytesRead;
 import almanac.engine.protocol.Outcome.BytesRead.Rest;
 import almanac.engine.protocol.Upload;
+import almanac.format.bytes.Crcs;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class CountedBody implements Body {
     private final Scheduler scheduler;
     private final Body body;
-    private final CRC32C crc = new CRC32C();
+    private int crc;
     private long length;
 
     /** The same, for those who must not wait while a piece is summed. */
@@ -62,6 +63,11 @@ final class CountedBody implements Body {
     }
 
     @Override
+    public @Nullable Survey surveyOf(byte[] piece) {
+        return body.surveyOf(piece);
+    }
+
+    @Override
     public void unzipped(int bytes) {
         body.unzipped(bytes);
     }
@@ -79,7 +85,7 @@ final class CountedBody implements Body {
     }
 
     synchronized BytesRead soFar() {
-        return new BytesRead(length, crc.getValue(), rest);
+        return new BytesRead(length, Integer.toUnsignedLong(crc), rest);
     }
 
     /**
@@ -155,7 +161,8 @@ final class CountedBody implements Body {
     }
 
     private synchronized void count(byte[] piece, int bytes) {
-        crc.update(piece, 0, bytes);
+        Survey survey = bytes == piece.length ? body.surveyOf(piece) : null;
+        crc = Crcs.joined(crc, survey == null ? Crcs.of(piece, bytes) : survey.crc(), bytes);
         length += bytes;
         readBytes = length;
         rest = piece.length == 0 ? Rest.NONE : Rest.UNREAD;

@@ -63,6 +63,21 @@ public final class Words {
         return (first | second) == 0;
     }
 
+    /** It has no branch, so that the compiler makes vector instructions of it. */
+    public static boolean contains(byte[] bytes, int from, int to, byte value) {
+        long repeated = ONES * (value & 0xff);
+        long marks = 0;
+        int at = from;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            long difference = get(bytes, at) ^ repeated;
+            marks |= (difference - ONES) & ~difference;
+        }
+        for (; at < to; at++) {
+            marks |= bytes[at] == value ? -1 : 0;
+        }
+        return (marks & ONES << 7) != 0;
+    }
+
     /** At least 57 bits, from so many bits after an offset. */
     public static long bitsFrom(byte[] bytes, int at, int bit) {
         return get(bytes, at + (bit >>> 3)) >>> (bit & 7);

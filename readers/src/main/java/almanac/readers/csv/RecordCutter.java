@@ -1,5 +1,7 @@
 package almanac.readers.csv;
 
+import static almanac.format.bytes.Words.contains;
+
 import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
@@ -41,9 +43,15 @@ public final class RecordCutter {
 
     /** Takes the file's next text, in its own syntax. The chunks are RFC 4180. */
     public void add(Slice text, boolean last) {
+        add(text, last, /* mayHaveQuotes= */ true);
+    }
+
+    /** In a text without quotes, it finds the same cuts with no search. */
+    @SuppressWarnings("ReferenceEquality") // A text that was rewritten may have gained some.
+    public void add(Slice text, boolean last, boolean mayHaveQuotes) {
         Slice standard = rewriter.rewrite(text, last);
         tail = tail.followedBy(standard.last(TAIL_BYTES)).last(TAIL_BYTES);
-        cut(standard);
+        cut(standard, mayHaveQuotes || standard.array() != text.array());
         rewriter.requireNoDoubt();
     }
 
@@ -57,7 +65,7 @@ public final class RecordCutter {
         reportLines.refuseFooter(tail);
     }
 
-    private void cut(Slice slice) {
+    private void cut(Slice slice, boolean mayHaveQuotes) {
         byte[] text = slice.array();
         int from = slice.from();
         if (slice.length() >= GATHER_BYTES) {
@@ -68,7 +76,10 @@ public final class RecordCutter {
             }
             rest.raw(text, from, lineStart - from);
             from = lineStart;
-            int cut = lastBoundary(text, from, slice.to(), isQuoted(rest.array(), 0, rest.size(), false));
+            boolean quoted = isQuoted(rest.array(), 0, rest.size(), false);
+            int cut = mayHaveQuotes || quoted
+                    ? lastBoundary(text, from, slice.to(), quoted)
+                    : lastLineStart(text, from, slice.to());
             if (cut > from) {
                 keep(new Slice(rest.array(), 0, rest.size()));
                 keep(new Slice(text, from, cut));
@@ -144,11 +155,7 @@ public final class RecordCutter {
 
     /** The end of the last whole record, or {@code from}, which must start a line. */
     private int lastBoundary(byte[] text, int from, int to, boolean quotedAtFrom) {
-        // A final CR may be half of a CRLF.
-        int at = to > from && text[to - 1] == '\r' ? to - 1 : to;
-        while (at > from && !isLineBreak(text[at - 1])) {
-            at--;
-        }
+        int at = lastLineStart(text, from, to);
         boolean quoted = isQuoted(text, from, at, quotedAtFrom);
         while (at > from && (quoted || !isLineBreak(text[at - 1]))) {
             int run = startOfRun(text, from, at);
@@ -156,6 +163,15 @@ public final class RecordCutter {
                 quoted = startsCell(text, from, run) ? !quoted : isQuoted(text, from, run, quotedAtFrom);
             }
             at = Math.min(run, at - 1);
+        }
+        return at;
+    }
+
+    private static int lastLineStart(byte[] text, int from, int to) {
+        // A final CR may be half of a CRLF.
+        int at = to > from && text[to - 1] == '\r' ? to - 1 : to;
+        while (at > from && !isLineBreak(text[at - 1])) {
+            at--;
         }
         return at;
     }
@@ -198,7 +214,7 @@ public final class RecordCutter {
                         == 0) {
             at -= 32;
             if (to - at == PLAIN_BYTES) {
-                while (at - from >= PLAIN_BYTES && !hasQuote(text, at - PLAIN_BYTES, at)) {
+                while (at - from >= PLAIN_BYTES && !contains(text, at - PLAIN_BYTES, at, (byte) '"')) {
                     at -= PLAIN_BYTES;
                 }
             }
@@ -207,14 +223,6 @@ public final class RecordCutter {
             at--;
         }
         return at;
-    }
-
-    private static boolean hasQuote(byte[] text, int from, int to) {
-        long marks = 0;
-        for (int at = from; at < to; at += Long.BYTES) {
-            marks |= quotes(text, at);
-        }
-        return marks != 0;
     }
 
     private static long quotes(byte[] text, int at) {

@@ -10,6 +10,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
+import almanac.engine.port.Survey;
 import almanac.format.cells.Schema;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Header;
@@ -311,7 +312,8 @@ final class CsvSource implements RowParser.Source {
 
         @Override
         public boolean accept(Slice text, boolean last) {
-            cutter.add(text, last);
+            Survey survey = body.surveyOf(text.array());
+            cutter.add(text, last, survey == null || survey.hasQuote());
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
                 cutter.checkEnd();

@@ -12,6 +12,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser.Reading;
 import almanac.engine.port.RowParser.Source;
+import almanac.engine.port.Survey;
 import almanac.format.cells.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,34 @@ import org.junit.jupiter.api.Timeout;
 class ParallelRowParserTest {
     private static final int TIGHT_BYTES = 4 << 20;
     private static final Schema SCHEMA = new Schema(List.of("k", "v"), 0);
+
+    @Test
+    void piecesKnownToHaveNoQuoteAreNotCutInsideAQuotedCell() {
+        String cell = "a,line\n".repeat(8000);
+        List<List<String>> rows = IntStream.range(0, 200_000)
+                .mapToObj(row -> List.of("key" + row, row % 5000 == 4999 ? cell : "value"))
+                .toList();
+        StringBuilder text = new StringBuilder("k,v\n");
+        rows.forEach(row -> text.append(String.join(",", row).replace(cell, '"' + cell + '"'))
+                .append('\n'));
+        Body file = body(text.toString().getBytes(UTF_8), () -> 33_000);
+        Body surveyed = new Body() {
+            @Override
+            public CompletableFuture<byte[]> next() {
+                return file.next();
+            }
+
+            @Override
+            public Survey surveyOf(byte[] piece) {
+                Survey survey = new Survey();
+                survey.add(piece, 0, piece.length);
+                return survey;
+            }
+        };
+        try (ParallelRowParser parser = Uploads.parser(8, TIGHT_BYTES)) {
+            assertThat(parse(parser, surveyed, PLAIN, 1).rows()).isEqualTo(rows);
+        }
+    }
 
     @Test
     void aFileLargerThanMemoryComesInOrderAndWithinTheBudget() {

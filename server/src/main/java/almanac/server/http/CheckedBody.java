@@ -3,9 +3,11 @@ package almanac.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.port.Body;
+import almanac.engine.port.Survey;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A body that fails in place of its end unless it has the declared digests. A piece is hashed on a worker while its
@@ -45,6 +47,11 @@ final class CheckedBody implements Body {
             }
             return piece;
         });
+    }
+
+    @Override
+    public @Nullable Survey surveyOf(byte[] piece) {
+        return body.surveyOf(piece);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import almanac.engine.port.Survey;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -35,11 +36,12 @@ final class Piece {
         chunk.release();
     }
 
-    byte[] join() {
+    byte[] join(Survey survey) {
         byte[] joined = new byte[bytes];
         int position = 0;
         for (ByteBuf chunk : chunks) {
             chunk.getBytes(chunk.readerIndex(), joined, position, chunk.readableBytes());
+            survey.add(joined, position, position + chunk.readableBytes());
             position += chunk.readableBytes();
         }
         release();

@@ -5,11 +5,15 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.Survey;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
@@ -41,6 +45,10 @@ final class StreamedBody implements Body {
     private final Exchange exchange;
     private final StreamCharge charge;
     private final Deque<CompletableFuture<byte[]>> ready = new ConcurrentLinkedDeque<>();
+
+    @SuppressWarnings("UndefinedEquals") // A piece is known by its identity.
+    private final Map<byte[], Survey> surveys = Collections.synchronizedMap(new WeakHashMap<>());
+
     private final Wakeups wakeups;
     private final long timer;
     private final @Nullable CompletableFuture<Body> whole;
@@ -117,6 +125,11 @@ final class StreamedBody implements Body {
             });
         }
         return Optional.ofNullable(whole);
+    }
+
+    @Override
+    public @Nullable Survey surveyOf(byte[] given) {
+        return surveys.get(given);
     }
 
     private void readOn() {
@@ -218,9 +231,17 @@ final class StreamedBody implements Body {
         if (piece.bytes() > 0) {
             // One loop receives the whole file, so it leaves the copying to others.
             Executor copier = piece.bytes() > FIRST_PIECE_BYTES ? exchange.capacity.workers() : Runnable::run;
-            ready.add(CompletableFuture.supplyAsync(piece::join, copier));
+            Piece full = piece;
+            ready.add(CompletableFuture.supplyAsync(() -> join(full), copier));
             piece = new Piece();
         }
+    }
+
+    private byte[] join(Piece full) {
+        Survey survey = new Survey();
+        byte[] joined = full.join(survey);
+        surveys.put(joined, survey);
+        return joined;
     }
 
     /** A body that has arrived whole stays readable, so that an upload doesn't depend on its client's waiting. */

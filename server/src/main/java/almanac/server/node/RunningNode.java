@@ -188,9 +188,7 @@ public final class RunningNode implements AutoCloseable {
                                                 / (self.has(Role.BUILD) ? 2 : 1)),
                                 // A builder indexes a nightly file's previous one alone, while its sender waits.
                                 Math.clamp(
-                                        self.has(Role.SERVE)
-                                                ? Math.min(8, cores * 3 / 4 / Math.max(1, servingHere))
-                                                : cores / 2,
+                                        self.has(Role.SERVE) ? cores * 3 / 4 / Math.max(1, servingHere) : cores / 2,
                                         cluster.spansHosts() ? 4 : 2,
                                         16))),
                 Trash.bytesPerSecond(cluster),
@@ -269,6 +267,9 @@ public final class RunningNode implements AutoCloseable {
             var _ = resp.listenOnceLoaded(respLoops, count, idle).thenRun(door::open);
         } else {
             door.open();
+        }
+        if (parser != null || self.has(Role.COMMIT) || self.has(Role.SERVE)) {
+            Rehearsals.start(parser);
         }
         own(new Departure(door, engine, pointerService, http, httpLoops, respLoops));
     }

@@ -1,0 +1,116 @@
+package almanac.server.node;
+
+import almanac.engine.cluster.Call;
+import almanac.engine.core.Cbor;
+import almanac.engine.port.RowParser;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
+import almanac.format.rows.RowFile;
+import almanac.readers.parse.ParallelRowParser;
+import almanac.server.disk.Threads;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does after a node's start, on cores that nobody needs, what its first upload would otherwise wait for: loading classes, and
+ * compiling the loops over rows. See journal/main-job-cold.md.
+ */
+final class Rehearsals {
+    private static final int LEAST_IDLE_CORES = 8;
+    private static final long LEAST_HEAP_BYTES = 4L << 30;
+    private static final long LOOK_MILLIS = 200;
+    private static final int MOST_LOOKS = 100;
+    private static final int ROUNDS = 3;
+    private static final Pattern OF_UPLOADS =
+            Pattern.compile("almanac/(format|engine|readers/(csv|parse)|server/(copy|store|http))/[\\w/$]+\\.class");
+
+    private interface Step {
+        void run() throws IOException, ClassNotFoundException;
+    }
+
+    private Rehearsals() {}
+
+    static void start(@Nullable RowParser parser) {
+        if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) {
+            return;
+        }
+        inBackground(() -> {
+            if (awaitIdleCores()) {
+                if (parser != null) {
+                    inBackground(() -> {
+                        for (int round = 0; round < ROUNDS; round++) {
+                            MadeUpRows.SHAPES.forEach(shape -> MadeUpRows.pack(parser, shape));
+                        }
+                    });
+                }
+                load(classNames());
+            }
+        });
+    }
+
+    private static void inBackground(Step step) {
+        Threads.yielding("rehearsal")
+                .newThread(() -> {
+                    try {
+                        step.run();
+                    } catch (IOException | ClassNotFoundException | RuntimeException e) {
+                        LoggerFactory.getLogger(Rehearsals.class)
+                                .info("The first upload may be slower: {}", e.toString());
+                    }
+                })
+                .start();
+    }
+
+    private static void load(List<String> names) throws ClassNotFoundException {
+        for (String name : names) {
+            Class<?> type = Class.forName(name, /* initialize= */ false, Rehearsals.class.getClassLoader());
+            // That verifies it, and runs none of its code.
+            var _ = type.getDeclaredConstructors();
+            if (type.isRecord()
+                    && Stream.of(Call.class, Operation.class, Outcome.class)
+                            .anyMatch(sent -> sent.isAssignableFrom(type))) {
+                Cbor.prepare(type);
+            }
+        }
+    }
+
+    private static List<String> classNames() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (Class<?> ofJar : List.of(RowFile.class, Cbor.class, ParallelRowParser.class, Rehearsals.class)) {
+            try (ZipFile jar = new ZipFile(new File(URI.create(
+                    ofJar.getProtectionDomain().getCodeSource().getLocation().toString())))) {
+                jar.stream()
+                        .map(ZipEntry::getName)
+                        .filter(OF_UPLOADS.asMatchPredicate())
+                        .forEach(file -> names.add(
+                                file.substring(0, file.lastIndexOf('.')).replace('/', '.')));
+            }
+        }
+        return names;
+    }
+
+    private static boolean awaitIdleCores() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        // Each figure is of the time since the last.
+        var _ = system.getCpuLoad();
+        for (int look = 0; look < MOST_LOOKS; look++) {
+            LockSupport.parkNanos(LOOK_MILLIS * 1_000_000);
+            if (Math.min(1, 1 - system.getCpuLoad()) * system.getAvailableProcessors() >= LEAST_IDLE_CORES) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
