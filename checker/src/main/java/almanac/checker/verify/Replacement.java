@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,8 +20,10 @@ final class Replacement {
     private final Write write;
     private final Merge merge;
     private final Meeting meeting;
+    private final BooleanSupplier mayChangeShards;
 
-    Replacement(Model model, Write write) {
+    Replacement(Model model, Write write, BooleanSupplier mayChangeShards) {
+        this.mayChangeShards = mayChangeShards;
         this.model = model;
         this.write = write;
         long base = write.request() instanceof Request.Undo undo ? undo.version() : write.base();
@@ -85,7 +88,7 @@ final class Replacement {
                 Promise.UPLOAD_COUNTS,
                 !write.result().has("repeat")
                         || isCalledRepeat == repeats
-                        || repeats && !merge.laterMerges().isEmpty(),
+                        || repeats && (!merge.laterMerges().isEmpty() || mayChangeShards.getAsBoolean()),
                 () -> "Expected repeat=" + repeats + ": " + write);
         return merge.isMerge() ? Model.Kind.MERGE : isCalledRepeat ? Model.Kind.REPEAT : Model.Kind.REPLACE;
     }
