@@ -55,7 +55,10 @@ final class HedgingNodes {
     void send(Request request, @Nullable String firstUrl, Consumer<Reply> listener) {
         HttpNode first = HttpNode.withUrl(nodes, firstUrl);
         new Exchange(request, listener)
-                .attempt(first == null || suspects.contains(first) || sitsOut(first) ? choose() : first);
+                .attempt(
+                        first == null || (suspects.contains(first) && suspects.size() < nodes.size()) || sitsOut(first)
+                                ? choose()
+                                : first);
     }
 
     /** The next node that is not suspect, or just the next. */
@@ -84,16 +87,16 @@ final class HedgingNodes {
         long now = System.nanoTime();
         long slowest = saves.getOrDefault(node, Saves.NONE).slowestNanos();
         saves.put(node, new Saves(now, Math.max(now - sentNanos, slowest - slowest / RECENT_SAVES)));
-        if (!away.contains(node)) {
-            suspects.remove(node);
-        }
     }
 
     private boolean isWorkingOff(HttpNode node, long sentNanos) {
         long now = System.nanoTime();
         Saves recent = saves.getOrDefault(node, Saves.NONE);
-        return now - recent.lastNanos() < TimeUnit.MILLISECONDS.toNanos(FIRST_PATIENCE_MILLIS)
-                && now - sentNanos < 2 * recent.slowestNanos();
+        long patience = TimeUnit.MILLISECONDS.toNanos(FIRST_PATIENCE_MILLIS);
+        return now - recent.lastNanos() < patience
+                && now - sentNanos < 2 * recent.slowestNanos()
+                && saves.values().stream()
+                        .noneMatch(any -> now - any.lastNanos() < patience && any.slowestNanos() < patience / 2);
     }
 
     private void suspect(HttpNode node) {

@@ -151,6 +151,7 @@ final class Exchange {
 
     private boolean isInLine(Attempt attempt) {
         return call.edited() != null
+                && !transport.hasPromptNode()
                 && attempt.node()
                         .isWorkingOff(
                                 attempt.sentAtNanos(),

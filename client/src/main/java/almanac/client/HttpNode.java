@@ -58,7 +58,6 @@ final class HttpNode {
     void noteSaved(long nanos) {
         savedAtNanos = System.nanoTime();
         slowestSaveNanos = Math.max(nanos, slowestSaveNanos - slowestSaveNanos / RECENT_SAVES);
-        suspect = away;
     }
 
     /**
@@ -68,6 +67,12 @@ final class HttpNode {
     boolean isWorkingOff(long sinceNanos, long patienceNanos) {
         long now = System.nanoTime();
         return now - savedAtNanos < patienceNanos && now - sinceNanos < 2 * slowestSaveNanos;
+    }
+
+    boolean savesPromptly(long patienceNanos) {
+        return System.nanoTime() - savedAtNanos < patienceNanos
+                && slowestSaveNanos > 0
+                && slowestSaveNanos < patienceNanos / 2;
     }
 
     /** For a node that says that it is slow. It {@link #sitsOut} like a new one, and the few calls that it gets show when it is well. */

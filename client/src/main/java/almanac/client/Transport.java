@@ -76,6 +76,11 @@ final class Transport {
         http.close();
     }
 
+    boolean hasPromptNode() {
+        return nodes.stream()
+                .anyMatch(node -> node.savesPromptly(options.patience().toNanos()));
+    }
+
     int nodeCount() {
         return nodes.size();
     }
@@ -165,9 +170,21 @@ final class Transport {
     /** An edit goes first to its table's committer, if that is known. After its restart, most of what is known is old. */
     HttpNode choose(Call call, List<HttpNode> tried) {
         HttpNode committer = call.edited() == null ? null : committers.get(call.edited());
-        return committer != null && tried.isEmpty() && !committer.isSuspect() && !committer.sitsOut()
+        return committer != null
+                        && tried.isEmpty()
+                        && (!committer.isSuspect() || areAllSuspect())
+                        && !committer.sitsOut()
                 ? committer
                 : choose(tried);
+    }
+
+    /** As after an outage. It has them probed. */
+    private boolean areAllSuspect() {
+        boolean all = nodes.stream().allMatch(HttpNode::isSuspect);
+        if (all) {
+            nodes.forEach(HttpNode::probe);
+        }
+        return all;
     }
 
     /** The next node: one not yet tried if there is any, and among those one that is not suspect. */

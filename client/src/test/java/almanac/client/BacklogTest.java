@@ -110,10 +110,9 @@ class BacklogTest {
         long sentNanos = System.nanoTime() - 3 * hour.toNanos();
         assertThat(busy.isWorkingOff(sentNanos, hour.toNanos())).isFalse();
 
-        busy.suspect();
         busy.noteSaved(2 * hour.toNanos());
 
-        assertThat(busy.isSuspect()).isFalse();
+        assertThat(busy.savesPromptly(hour.toNanos())).isFalse();
         assertThat(busy.isWorkingOff(sentNanos, hour.toNanos())).isTrue();
         assertThat(busy.isWorkingOff(sentNanos, 0)).as("once it is silent").isFalse();
         IntStream.range(0, 100).forEach(edit -> busy.noteSaved(1));

@@ -125,7 +125,10 @@ public final class Members {
     /** Starts watching the others. Draining nodes get work only when no other is alive. */
     public void start(Self self, Predicate<String> isDraining) {
         this.isDraining = isDraining;
-        calls.answer(Ping.class, _ -> new Health(self.percentage(), pace.delayMillis(), pace.isSlow()));
+        calls.answerLater(
+                Ping.class,
+                _ -> CompletableFuture.completedFuture(
+                        new Health(self.percentage(), pace.delayMillis(), pace.isSlow())));
         calls.answer(Leaving.class, leaving -> {
             percentages.put(leaving.node(), LEAVING);
             return true;

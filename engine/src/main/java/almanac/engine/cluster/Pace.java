@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -73,20 +74,28 @@ final class Pace {
             // Uneven, so as not to fall into step with whatever holds the node up.
             long pauseMillis = 100 + count * 61 % 200;
             long dueMillis = scheduler.monotonicMillis() + pauseMillis;
-            long firedMillis =
-                    scheduler.await(scheduler.timer(pauseMillis).thenApply(_ -> scheduler.monotonicMillis()));
+            List<String> others =
+                    alike.get().stream().filter(peers::containsKey).toList();
+            List<String> witnesses = others.isEmpty() ? List.copyOf(alike.get()) : others;
+            boolean looksForStalls = !slow && dueMillis >= nextTrialMillis && holdsUpEdits.getAsBoolean();
+            CompletableFuture<Long> fired = scheduler.timer(pauseMillis).thenApply(_ -> scheduler.monotonicMillis());
+            CompletableFuture<Stalls.Verdict> verdict =
+                    fired.thenCompose(millis -> looksForStalls && millis - dueMillis > SLOW_MILLIS / 4
+                            ? stalls.judgeBeside(witnesses)
+                            : CompletableFuture.completedFuture(Stalls.Verdict.WELL));
+            long firedMillis = scheduler.await(fired);
             long outsideMillis = firedMillis - dueMillis + queueMillis() + diskMillis.getAsLong() / DISK_DISCOUNT;
             long ownMillis = scheduler.monotonicMillis() - firedMillis;
             samples[(int) (count % SAMPLES)] = outsideMillis + ownMillis;
             holdUps[(int) (count % SAMPLES)] = outsideMillis + ownMillis / OWN_QUEUE_DISCOUNT;
             delayMillis = median(samples.clone());
             heldUpMillis = median(holdUps.clone());
-            List<String> others =
-                    alike.get().stream().filter(peers::containsKey).toList();
-            judge(others.stream().map(peers::get).mapToLong(Peer::delayMillis).toArray());
-            if (!slow && firedMillis - dueMillis > SLOW_MILLIS / 4 && holdsUpEdits.getAsBoolean()) {
-                lookForStalls(others);
-            }
+            judge(others.stream()
+                    .filter(peers::containsKey)
+                    .map(peers::get)
+                    .mapToLong(Peer::delayMillis)
+                    .toArray());
+            heed(scheduler.await(verdict));
         }
     }
 
@@ -140,22 +149,21 @@ final class Pace {
     }
 
     /** Where all are stalled, it asks the others only now and then. */
-    private void lookForStalls(List<String> others) {
-        if (scheduler.monotonicMillis() < nextTrialMillis || others.isEmpty() || !stalls.isStalled()) {
-            return;
-        }
-        if (stalls.isStalledBeside(others)) {
+    private void heed(Stalls.Verdict verdict) {
+        if (verdict == Stalls.Verdict.STALLED && !slow) {
             // Its earlier samples must not count toward its being well again.
             Arrays.fill(holdUps, SLOW_MILLIS);
             change(scheduler.monotonicMillis(), "it stands still for most of the time");
-        } else {
+        } else if (verdict == Stalls.Verdict.LIKE_THE_OTHERS) {
             nextTrialMillis = scheduler.monotonicMillis() + PATIENCE_MILLIS / 2;
         }
     }
 
     private void change(long now, String whySlow) {
         agreedAtMillis = now;
-        if (slow) {
+        slow = !slow;
+        listener.accept(slow);
+        if (!slow) {
             recoveredAtMillis = now;
             LOG.info("This node is no longer slow, and takes its work back");
         } else {
@@ -164,8 +172,6 @@ final class Pace {
                     : FIRST_PROBATION_MILLIS;
             LOG.info("This node is slow, and leaves its work to others: {}", whySlow);
         }
-        slow = !slow;
-        listener.accept(slow);
     }
 
     private static long median(long[] values) {

@@ -56,6 +56,8 @@ final class Succession implements AutoCloseable {
     private final long lookMillis;
     private final Unrest unrest = new Unrest();
     private final Pauses pauses = new Pauses();
+    private long lastSilenceMillis;
+    private long lullEndedMillis = nowMillis();
     private volatile long pauseMillis;
     private volatile long slack = 1;
     private volatile boolean closed;
@@ -104,11 +106,16 @@ final class Succession implements AutoCloseable {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    /** An idle leader speaks twice in an election's time. One whose port is closed is dead, and gets no more than that. */
+    /** An idle leader speaks twice in an election's time, and a busy one at every look. One whose port is closed is dead, and gets no more than that. */
     private void look(RaftRun running) throws IOException {
-        long heartbeatMillis = electionMillis / 2 + lookMillis;
         String leader = running.followedLeader();
         Silence own = running.silence();
+        if (own.millis() < lastSilenceMillis && lastSilenceMillis >= 4 * lookMillis) {
+            lullEndedMillis = nowMillis();
+        }
+        lastSilenceMillis = own.millis();
+        boolean wasBusy = nowMillis() - lullEndedMillis > 3 * electionMillis;
+        long heartbeatMillis = lookMillis + (wasBusy ? lookMillis : electionMillis / 2);
         List<String> voters = running.voters();
         long elections = unrest.after(own.term(), nowMillis());
         slack = Math.clamp(Math.max(elections, PAUSES_IN_AN_ELECTION * pauseMillis / electionMillis), 1, MOST_SLACK);
