@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.format.codec.ChunkBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the JSON objects that exports mostly have: flat, without escapes, and with their fields in about the columns' order.
+ * Reads the JSON objects that exports mostly have: flat, and with their fields in about the columns' order.
  * It judges nothing, and leaves every other object to a full parser. One thread.
  */
 public final class PlainObjects {
@@ -19,7 +20,6 @@ public final class PlainObjects {
     /** An object's fields are looked for in so many passes over the columns. */
     private static final int MOST_PASSES = 4;
 
-    private static final long BACKSLASHES = Words.repeat((byte) '\\');
     private static final Literal NULL = Literal.of("null");
     private static final Literal TRUE = Literal.of("true");
     private static final Literal FALSE = Literal.of("false");
@@ -50,6 +50,12 @@ public final class PlainObjects {
     /** For each value of the last object that was read by its names: where the text before it starts, its length, and the column. */
     private final int[] gaps;
 
+    /** The columns of the object in hand that have escapes. They are undone only when no other parser will read them. */
+    private final BitSet escaped = new BitSet();
+
+    /** Then undoing escapes gives no row a flaw. */
+    private final boolean isKeyAsSpelled;
+
     private int gapsEnd;
     private int calls;
 
@@ -57,6 +63,7 @@ public final class PlainObjects {
     public PlainObjects(Places places, byte[] text, int length) {
         List<String> columns = places.names();
         this.text = text;
+        isKeyAsSpelled = places.kind() == null;
         validEnd = RecordScanner.firstInvalidByte(text, length);
         starts = new int[columns.size()];
         lengths = new int[columns.size()];
@@ -81,11 +88,19 @@ public final class PlainObjects {
 
     /** Adds the row of the object that was last read. */
     public void addTo(ChunkBuffer rows, int start, int end) {
+        if (!escaped.isEmpty()) {
+            for (int column = -1; (column = escaped.nextSetBit(column + 1)) >= 0; ) {
+                lengths[column] =
+                        JsonEscapes.undo(text, starts[column], starts[column] + lengths[column]) - starts[column];
+            }
+            var _ = writer.measure(text);
+        }
         writer.add(text, start, end, rows);
     }
 
     /** Most objects differ from the one before only in their values. */
     private int readLikeLast(int start) {
+        escaped.clear();
         int at = start;
         for (int gap = 0; gap < gapsEnd && at != OTHER; gap += 3) {
             int length = gaps[gap + 1];
@@ -101,6 +116,7 @@ public final class PlainObjects {
             return OTHER;
         }
         calls++;
+        escaped.clear();
         gapsEnd = 0;
         Arrays.fill(lengths, 0);
         int lastEnd = start;
@@ -136,7 +152,7 @@ public final class PlainObjects {
     private int readValue(int start, int column) {
         byte first = text[start];
         int end = switch (first) {
-            case '"' -> readString(start + 1);
+            case '"' -> readString(start + 1, column);
             case 'n' -> has(start, NULL) ? start + NULL.length : OTHER;
             case 't' -> has(start, TRUE) ? start + TRUE.length : OTHER;
             case 'f' -> has(start, FALSE) ? start + FALSE.length : OTHER;
@@ -148,13 +164,19 @@ public final class PlainObjects {
         return end;
     }
 
-    private int readString(int start) {
-        for (int at = start; ; at += Long.BYTES) {
+    private int readString(int start, int column) {
+        for (int at = start; ; ) {
             long word = Words.get(text, at);
-            long stops = Words.matches(word, Words.QUOTES) | Words.matches(word, BACKSLASHES) | Words.below(word, ' ');
+            long stops =
+                    Words.matches(word, Words.QUOTES) | Words.matches(word, Words.BACKSLASHES) | Words.below(word, ' ');
+            at += Words.firstMarked(stops);
             if (stops != 0) {
-                int end = at + Words.firstMarked(stops);
-                return text[end] == '"' ? end + 1 : OTHER;
+                int escape = text[at] == '\\' && isKeyAsSpelled ? JsonEscapes.bytesAt(text, at) : 0;
+                if (escape == 0) {
+                    return text[at] == '"' ? at + 1 : OTHER;
+                }
+                escaped.set(column);
+                at += escape;
             }
         }
     }

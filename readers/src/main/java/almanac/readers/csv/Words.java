@@ -9,6 +9,7 @@ final class Words {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
     private static final long TOPS = 0x8080808080808080L;
+    static final long BACKSLASHES = repeat((byte) '\\');
     static final long QUOTES = repeat((byte) '"');
 
     private Words() {}

@@ -62,6 +62,9 @@ class JsonLinesTest {
                 "'é€'",
                 "'longer than two words'",
                 "'\\n'",
+                "'a \\'b\\' and then \\\\\\/\\b\\f\\r\\t'",
+                "'\\u00e9\\u20AC\\u0000z'",
+                "'\\ud83d\\ude00'",
                 "0",
                 "-12.50",
                 "1e3",
@@ -74,7 +77,7 @@ class JsonLinesTest {
         for (int round = 0; round < 3000; round++) {
             List<String> lines = new ArrayList<>();
             for (int row = 0; row < 6; row++) {
-                List<String> fields = new ArrayList<>(List.of("'id':'k" + row + "'"));
+                List<String> fields = new ArrayList<>(List.of("'id':'k" + "\\t".repeat(row % 2) + row + "'"));
                 for (String name : List.of("v", "w", random.nextInt(30) == 0 ? "v" : "é")) {
                     if (random.nextInt(4) > 0) {
                         fields.add("'" + name + "':" + " ".repeat(random.nextInt(2))
