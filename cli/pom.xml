@@ -9,10 +9,11 @@
     <surefire.runOrder>alphabetical</surefire.runOrder>
   </properties>
   <dependencies>
+    <!-- Its classes are too old for an archive, so every command would open each jar before this one. -->
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-sync</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>de.siegmar</groupId><artifactId>fastcsv</artifactId><scope>test</scope></dependency>
     <dependency><groupId>redis.clients</groupId><artifactId>jedis</artifactId><version>8.0.2</version><scope>test</scope></dependency>
     <dependency><groupId>io.lettuce</groupId><artifactId>lettuce-core</artifactId><version>7.9.0.RELEASE</version><scope>test</scope></dependency>

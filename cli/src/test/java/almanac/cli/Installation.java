@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -46,6 +47,11 @@ public record Installation(Path home) {
     }
 
     public static Installation in(Path home) throws IOException {
+        return in(home, entry -> entry);
+    }
+
+    /** @param standIn gives what to use in place of each entry of this JVM's class path */
+    static Installation in(Path home, UnaryOperator<Path> standIn) throws IOException {
         for (String folder : List.of("bin", "lib", "tmp")) {
             Files.createDirectories(home.resolve(folder));
         }
@@ -59,7 +65,8 @@ public record Installation(Path home) {
                 .put(
                         Attributes.Name.CLASS_PATH,
                         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                                .map(entry -> Path.of(entry).toUri().toString())
+                                .map(entry ->
+                                        standIn.apply(Path.of(entry)).toUri().toString())
                                 .collect(Collectors.joining(" ")));
         new JarOutputStream(Files.newOutputStream(home.resolve("lib/almanac-cli.jar")), manifest).close();
         return new Installation(home);
