@@ -3,10 +3,10 @@
 
 usage: ways.py CHECKOUT FOLDER GB STYLE.KIND[:WAY,...]...   such as digits.csv.gz:curl,cli or events.parquet
 The files hold about GB of text. They are made in FOLDER unless they are there, with pigz, zstd and duckdb.
-It reads RUNS, COPIES and PORT from the environment. A line has the median's seconds, the CPU seconds of the sender, the builder, the store
+It reads RUNS (0 only makes the files), COPIES and PORT from the environment. A line has the median's seconds, the CPU seconds of the sender, the builder, the store
 and the copies, and the builder's busiest kinds of thread. The cluster first loads a tenth of a GB of digits.
 """
-import collections, glob, json, os, re, resource, shutil, subprocess, sys, tempfile, time
+import collections, concurrent.futures, glob, json, os, re, resource, shutil, subprocess, sys, tempfile, threading, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 checkout, folder, gigabytes, cases = os.path.abspath(sys.argv[1]), sys.argv[2], float(sys.argv[3]), sys.argv[4:]
@@ -31,18 +31,21 @@ def almanac(*words):
     return run(checkout + "/bin/almanac", *words)
 
 
-def made(style, rows, kind):
+def made(style, rows, kind, locks={}):
     path = f"{folder}/{style}-{rows}.{kind}"
-    if os.path.exists(path):
-        return path
+    with locks.setdefault(path, threading.Lock()):
+        return path if os.path.exists(path) else make(style, rows, kind, path)
+
+
+def make(style, rows, kind, path):
     if "." in kind:
         run("pigz" if kind.endswith("gz") else "zstdmt", "-kq", made(style, rows, kind.split(".")[0]))
     elif kind == "csv" and style not in ASIDE:
         run(HERE + "/../../bin/almanac", "bench", "csv", "--rows", str(rows), "--row-style", style, "--seed", "1", path)
     else:
-        query = (f"select {ASIDE[style]} from (select i, (hash(i) >> 1)::bigint r from range({rows}) t(i))" if style in ASIDE
+        query = (f"select {ASIDE[style]} from (select i, (hash(i) >> 1)::bigint r from t)" if style in ASIDE
                  else f"from '{made(style, rows, 'csv')}'")
-        run("duckdb", "-c", f"copy ({query}) to '{path}' (format {kind.replace('jsonl', 'json')})")
+        run("duckdb", "-c", f"create table t as from range({rows if style in ASIDE else 0}) t(i); copy ({query}) to '{path}' (format {kind.replace('jsonl', 'json')})")
     return path
 
 
@@ -84,12 +87,16 @@ def timed(way, rows, path):
     return used
 
 
-files = []
-for case in cases:
+def planned(case):
     name, _, ways = case.partition(":")
     style, kind = name.split(".", 1)
     rows = int(gigabytes * 1e9 / ROW_BYTES[style] / (1.8 if "jsonl" in kind else 1))
-    files += [(name, way, rows, made(style, rows, kind)) for way in (ways or "curl,cli,client").split(",")]
+    return [(name, way, rows, made(style, rows, kind)) for way in (ways or "curl,cli,client").split(",")]
+
+
+files = sum(concurrent.futures.ThreadPoolExecutor(len(cases)).map(planned, cases), [])
+if os.environ.get("RUNS") == "0":
+    sys.exit()
 cluster = tempfile.mkdtemp(dir=folder)
 try:
     almanac("up", "--dir", cluster, "--port", os.environ.get("PORT", "3400"), "--serving", os.environ.get("COPIES", "3"),
