@@ -5,7 +5,8 @@ usage: trace.py … | variants.py VARIANT…
 
 A variant is some of these letters: l, the event loops get turns of 100 µs; b, the node's bulk threads get 3 ms; i, they get
 SCHED_IDLE; s, the generator's senders get 100 µs. p, the node, the generator's senders and
-all the rest get cores of their own, of 32; e, so do the node's event loops. Any other letter changes nothing.
+all the rest get cores of their own, of 32; e, so do the node's event loops. r, the readers of the disk get the last 16 cores; h, the loops get the first 16 too;
+d, downloads get the last 16. Any other letter changes nothing.
 """
 import ctypes
 import os
@@ -53,6 +54,12 @@ for line in sys.stdin:
             confine(pid, "", range(32) if "p" not in variant else range(10) if int(pid) == node else range(13, 31))
         if "p" in variant:
             confine(generator, "bench-lookups", range(10, 13))
+        if "h" in variant:
+            confine(node, "vert.x-eventloo", range(16))
+        if "h" in variant or "r" in variant:
+            confine(node, "cold-", range(16, 32))
+        if "d" in variant:
+            confine(node, ("copy-download", "store-stream"), range(16, 32))
         if "e" in variant:
             confine(node, "", range(6))
             confine(node, "vert.x-eventloo", range(6, 10))

@@ -2,7 +2,6 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
-import static almanac.engine.simulation.Scene.starting;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,7 +95,7 @@ class ReserveTest {
 
     private static void restartWithoutStore(Scene scene, Machine node) {
         node.crash();
-        scene.network.holdRequests(starting("get").and(message -> message.from().equals(node.id)));
+        scene.network.cut(node.id, Network.STORE);
         node.start();
         scene.cluster.within(5000, "it is ready", node.engine::isReady);
     }
