@@ -31,6 +31,15 @@ final class LinkPace {
     /** Through a queue, acknowledgements keep coming. If so many segments' are overdue, one of the machines is held up instead. */
     private static final int OVERDUE_SEGMENTS = 4;
 
+    /** Such hold-ups are averaged over this long. */
+    private static final double HOLD_UP_SECONDS = 0.5;
+
+    /** A machine that is held up half the time has been silent, on average, for this part of a hold-up. */
+    private static final int HOLD_UP_PART = 4;
+
+    /** A longer queue would itself keep connections silent, and so excuse itself. */
+    private static final double MOST_HOLD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
     private static final double RECENT_SECONDS = 0.05;
 
     /** What the kernel knows of a connection. The counts of bytes run from its start. */
@@ -38,12 +47,30 @@ final class LinkPace {
 
     private record Mark(long nanos, long sentBytes) {}
 
+    private final double mostHoldUpNanos;
     private double rate = FIRST_BYTES_PER_SECOND;
     private long usualQueueNanos;
     private long excusedNanos;
+    private double usualSilenceNanos;
     private long helplessSinceNanos;
     private boolean helpless;
     private int flows;
+
+    LinkPace() {
+        this(0);
+    }
+
+    private LinkPace(double mostHoldUpNanos) {
+        this.mostHoldUpNanos = mostHoldUpNanos;
+    }
+
+    /**
+     * It lets a queue stand that is about as long as the machines' hold-ups, since a replace waits for its slowest copy. On a
+     * store node's links that gains nothing, and delays every edit: see journal/cluster-limits.md.
+     */
+    static LinkPace betweenCopies() {
+        return new LinkPace(MOST_HOLD_UP_NANOS);
+    }
 
     /** One connection while it has bytes to send. All share the host's rate. */
     final class Flow {
@@ -77,7 +104,8 @@ final class LinkPace {
             long queueNanos = Math.max(0, waitNanos(progress) - progress.leastRoundTripNanos);
             // On a long path the news comes late, and a tight target or quick steps would make the rate swing.
             return adjust(
-                    (nowNanos - heardAtNanos) / SECOND / progress.segmentBytes,
+                    nowNanos - heardAtNanos,
+                    progress.segmentBytes,
                     queueNanos,
                     TARGET_NANOS + progress.leastRoundTripNanos / 2,
                     recentSeconds > 0 ? recentBytes / recentSeconds : 0,
@@ -123,14 +151,23 @@ final class LinkPace {
     }
 
     private synchronized double adjust(
-            double silentSecondsPerByte, long queueNanos, long targetNanos, double flowRate, double flowSeconds) {
+            long silentNanos,
+            int segmentBytes,
+            long queueNanos,
+            long targetNanos,
+            double flowRate,
+            double flowSeconds) {
         double seconds = flowSeconds / flows;
+        boolean isHeldUp = silentNanos / SECOND * rate / flows >= OVERDUE_SEGMENTS * (double) segmentBytes;
+        usualSilenceNanos +=
+                ((isHeldUp ? Math.min(silentNanos, queueNanos) : 0) - usualSilenceNanos) * seconds / HOLD_UP_SECONDS;
 
         // Someone else's queue varies, so it widens the target too.
-        double fullness = (double) Math.max(0, queueNanos - excusedNanos) / (targetNanos + excusedNanos / 2);
+        double fullness = Math.max(0, queueNanos - excusedNanos)
+                / (targetNanos + excusedNanos / 2.0 + Math.min(mostHoldUpNanos, HOLD_UP_PART * usualSilenceNanos));
 
         // A rate that isn't used isn't tested, so it must not grow.
-        if (fullness > 1 ? silentSecondsPerByte * rate / flows < OVERDUE_SEGMENTS : flowRate > rate / flows / 2) {
+        if (fullness > 1 ? !isHeldUp : flowRate > rate / flows / 2) {
             // The constant part favours the slower of two senders, until they are level.
             rate += seconds * (GAIN * rate * Math.max(1 - fullness, -2) + LEAST_BYTES_PER_SECOND);
         }

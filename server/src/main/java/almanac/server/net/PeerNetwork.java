@@ -60,7 +60,8 @@ public final class PeerNetwork {
     private final OtherReleases otherReleases = new OtherReleases();
     private volatile Supplier<@Nullable Long> era = () -> null;
     private volatile BooleanSupplier storeWasMarked = () -> false;
-    private final BulkLinks bulkLinks = new BulkLinks();
+    private final BulkLinks bulkLinks = new BulkLinks(LinkPace::new);
+    private final BulkLinks copyLinks = new BulkLinks(LinkPace::betweenCopies);
     private final Addresses addresses;
     private final Downloader downloader;
     private volatile Set<String> otherHosts = Set.of();
@@ -166,6 +167,11 @@ public final class PeerNetwork {
         Channel channel = ((ConnectionBase) connection).channel();
         bulkLinks.pace(channel);
         return connection;
+    }
+
+    /** The same for a connection on which this node passes files to another copy. */
+    public void forCopying(HttpConnection connection) {
+        copyLinks.pace(((ConnectionBase) connection).channel());
     }
 
     /** Turns TLS on for a port, if the cluster uses it. */

@@ -118,7 +118,7 @@ final class NodeOperations implements Operations {
             return true;
         }
         if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {
-            network.forBulk(request.connection());
+            network.forCopying(request.connection());
             Neighbours.answer(request, copies::offer);
             return true;
         }

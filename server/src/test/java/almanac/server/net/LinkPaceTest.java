@@ -6,7 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link has one queue without an end, and TCP sends all that its pace allows. Time passes in milliseconds. */
 class LinkPaceTest {
@@ -78,9 +81,12 @@ class LinkPaceTest {
 
     private int jitterMillis;
     private int heldUpMillis;
+    private Supplier<LinkPace> newPace = LinkPace::new;
 
-    @Test
-    void linkOfAnySpeedIsMostlyUsedWithAShortQueue() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linkOfAnySpeedIsMostlyUsedWithAShortQueue(boolean isBetweenCopies) {
+        newPace = isBetweenCopies ? LinkPace::betweenCopies : LinkPace::new;
         send(1, 3);
         for (int megabytes : new int[] {50, 1200, 125, 25}) {
             linkMegabytes = megabytes;
@@ -147,6 +153,16 @@ class LinkPaceTest {
     }
 
     @Test
+    void copyThatIsHeldUpHalfTheTimeGetsTheOtherHalf() {
+        newPace = LinkPace::betweenCopies;
+        linkMegabytes = 200;
+        heldUpMillis = 30;
+        send(1, 3);
+        play(5);
+        assertThat(play(10).megabytesPerSecond()).isGreaterThan(0.45 * linkMegabytes);
+    }
+
+    @Test
     void someoneElsesQueueDoesNotStarveAnUpload() {
         foreignQueueMillis = 60;
         send(1, 2);
@@ -154,8 +170,10 @@ class LinkPaceTest {
         assertThat(play(30).megabytesPerSecond()).isGreaterThan(0.2 * linkMegabytes);
     }
 
-    @Test
-    void machineThatAnswersUnevenlyIsNotStarved() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void machineThatAnswersUnevenlyIsNotStarved(boolean isBetweenCopies) {
+        newPace = isBetweenCopies ? LinkPace::betweenCopies : LinkPace::new;
         jitterMillis = 80;
         send(1, 1);
         play(5);
@@ -188,7 +206,7 @@ class LinkPaceTest {
 
     private void send(int hosts, int connectionsEach) {
         for (int host = 0; host < hosts; host++) {
-            LinkPace pace = new LinkPace();
+            LinkPace pace = newPace.get();
             for (int i = 0; i < connectionsEach; i++) {
                 connections.add(new Connection(pace));
             }

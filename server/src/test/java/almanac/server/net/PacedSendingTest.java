@@ -59,7 +59,7 @@ class PacedSendingTest {
 
     @Test
     void nothingIsPacedWithinAMachine() throws IOException {
-        new BulkLinks().pace(sender);
+        new BulkLinks(LinkPace::new).pace(sender);
         transfer(1 << 20);
         assertThat(sender.config().getOption(PacedSending.MOST_RATE)).isEqualTo(NO_LIMIT);
 
