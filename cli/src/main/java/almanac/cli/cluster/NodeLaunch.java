@@ -86,7 +86,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         // On a virtual machine, the thread that grows the heap can stand still for 100 to 500 ms. On one machine
         // only serving nodes touch theirs, and less of it, since all its nodes take that memory together.
         boolean sizedByOperator = added.stream().anyMatch(option -> option.matches("-Xm[sx].*|-XX:\\w+HeapSize=.*"));
-        boolean touches = cluster.spansHosts() ? !onlyBuilds(node) : node.has(Role.SERVE);
+        boolean touches = cluster.spansHosts() || node.has(Role.SERVE);
         if (touches && !isCrowded(cluster, node) && !sizedByOperator) {
             long touched = cluster.spansHosts() ? heapMegabytes / 2 : heapMegabytes / 4;
             options.add("-Xms" + Math.min(touched, TOUCHED_MEGABYTES) + "m");

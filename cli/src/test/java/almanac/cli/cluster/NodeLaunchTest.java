@@ -99,6 +99,8 @@ class NodeLaunchTest {
         NodeLaunch launch = new NodeLaunch(4, 16 << 10, Map.of());
         assertThat(launch.command(spread, committer))
                 .containsSubsequence("-Xms128m", "-Xms2048m", "-XX:+AlwaysPreTouch");
+        assertThat(new NodeLaunch(32, 32 << 10, Map.of()).command(spread, spread.node("build-1")))
+                .containsSubsequence("-Xms2048m", "-XX:+AlwaysPreTouch");
         assertThat(command(new NodeLaunch(32, 128 << 10, Map.of()), "commit-1")).doesNotContain("-XX:+AlwaysPreTouch");
         assertThat(new NodeLaunch(4, 16 << 10, Map.of("ALMANAC_JAVA_OPTIONS", "-Xmx1g")).command(spread, committer))
                 .doesNotContain("-Xms2048m");

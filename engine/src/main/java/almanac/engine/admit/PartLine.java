@@ -20,6 +20,9 @@ public final class PartLine {
     /** The parts in hand hold about this part of the budget. */
     private static final int BUDGET_PART = 4;
 
+    /** So many keep a builder's link busy. Beyond them, parts get half as much, since they mostly wait for the store and grow the heap. */
+    private static final int AMPLE_PARTS = 16;
+
     /** A part that is still arriving after this long gives up its place, so that slow senders don't keep the others waiting. */
     private static final long PLACE_MILLIS = 10_000;
 
@@ -79,7 +82,8 @@ public final class PartLine {
     }
 
     private boolean fits(Place place) {
-        return heldBytes + place.bytes() <= budget.bytes() / BUDGET_PART;
+        long mostBytes = budget.bytes() / BUDGET_PART;
+        return heldBytes + place.bytes() <= Math.clamp(AMPLE_PARTS * place.bytes(), mostBytes / 2, mostBytes);
     }
 
     private long heldFor(Place place) {
