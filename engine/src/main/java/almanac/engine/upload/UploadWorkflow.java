@@ -243,19 +243,28 @@ final class UploadWorkflow {
         upload.checks().checkGuards(builtOn, built);
         Prepared work = new Prepared(builtOn, built, arrivals.headStart.nothing(builtOn));
         if (upload.plan().commits()) {
-            // The copies do the larger rounds, and need the file for that.
-            stage(work);
+            announce(work);
+            // The copies do the larger rounds, and need the file for that. Otherwise it reaches the last of them
+            // meanwhile.
+            if (built.changes() != null
+                    || Run.bytes(builtOn.snapshot().edits()) > node.sizes().smallUploadBytes()) {
+                stage(work);
+            }
         }
         return work;
     }
 
-    private void stage(Prepared work) {
+    private void announce(Prepared work) {
         work.replacement()
                 .file()
                 .layers()
                 .forEach(layer -> staging.add(layer.files().files()));
         Stream.concat(work.replacement().carried().stream(), work.rebased().edits().stream())
                 .forEach(run -> staging.add(run.files()));
+    }
+
+    private void stage(Prepared work) {
+        announce(work);
         staging.await();
         var _ = staging.findRoom(work.replacement().file());
     }
