@@ -24,7 +24,8 @@ An upload that is open when a column comes is read in its own columns, and writt
 
 The guard first counted after later merges had been put into the file, as the reply does. So a key that a later merge named never counted against a replace, unlike the contract.
 The builder now judges once, before that. It counts against the table's present file, and looks in the file at the base only for named keys that the upload lacks, and only if they could decide.
-If that file has left the history by then, the upload gets `version_expired`.
+If that file has left the history by then, the upload passes if it would even had the base had all of those keys. Otherwise it gets `version_expired`.
+An exact verdict would need the base's files kept for as long as the upload is open, which a purge must not allow.
 
 ## Wrong guesses
 

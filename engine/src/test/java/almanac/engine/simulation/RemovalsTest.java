@@ -12,6 +12,7 @@ import almanac.engine.core.Settings;
 import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.UploadResult;
+import almanac.reference.KnownBug;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,19 +54,30 @@ class RemovalsTest {
 
     @Test
     void fileThatLacksFewOfTheMergedKeysPassesAfterItsBaseHasLeftTheHistory() {
+        assertPassesOnceItsBaseHasExpired(930, 965);
+    }
+
+    @Test
+    @KnownBug("removals-after-the-base-expired")
+    void soDoesOneThatLacksManyKeysWhichTheMergesAdded() {
+        assertPassesOnceItsBaseHasExpired(1000, 995);
+    }
+
+    private static void assertPassesOnceItsBaseHasExpired(int firstMerged, int rowsLeft) {
         Scene.nightly(scene -> {
             guarded(scene, 1000, 5);
             long base = scene.snapshot().version();
             Scene.OpenUpload replace = scene.open("", file(960, "new"));
-            scene.replace("mode=merge", lines("id,a", 930, 965, ",merged"));
-            scene.put("k1", "a=later");
-            while (scene.call(
-                    engine -> new History(engine.node()).recorded(engine.node().table(TABLE), base) != null)) {
+            scene.replace("mode=merge", lines("id,a", firstMerged, firstMerged + 35, ",merged"));
+            do {
                 scene.outside.sleep(1000);
                 scene.put("k1", "a=later");
-            }
+            } while (scene.call(
+                    engine -> new History(engine.node()).recorded(engine.node().table(TABLE), base) != null));
+
             replace.finish();
-            assertThat(scene.rows()).hasSize(965);
+
+            assertThat(scene.rows()).hasSize(rowsLeft);
         });
     }
 
