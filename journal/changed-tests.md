@@ -55,3 +55,32 @@ Another model that had written none of them judged these, by reading. Tests that
 | The checker's nightly table | The same checks, on another workload. Half of the mid-stream faults meet a file like the last, not a quarter, and the shards change once in twelve files, not each minute. So differences are met more often, and whole files and changes of shards less |
 | `SlowNodesTest.slowBuilderAndSlowCopyComeLast`, the crowded part of `CrewTest` | Stricter, by further assertions |
 | `PurgesTest.editsDuringAPurge…` | Unchanged. The purge was changed for it, and now has more rounds at the simulation's sizes, though not at the real ones |
+
+## Loosened checks that were made strict again
+
+A model that had written none of the product did this. The system passed each.
+
+| Check | Now |
+|---|---|
+| The checker's nightly table | Its shards change each minute again, also during an upload. Each mid-stream fault is made twice: on a new file, and on one like the last |
+| The checker's `restart_in_outage` | Half of the restarts come at the outage's very start again. If it is the store that is down, such a copy may refuse, but not go back |
+| `Auditor.checkRuns` | Both bounds hold: the counted one, and 58 whatever happens |
+| `Seeds.playUntilMet` | A case is owed once for each usual number of stories that is begun, so further seeds don't let it become rarer. A run that meets it late but twice still passes, which the first form would have failed. One case, `too_many_removed`, came once in 12 stories. Each story now ends at that guard, and it came 20 times |
+| `RetryMatrixTest`, half a body before a new column | One outcome, which follows from the base that the retry's upload shows. Both occur |
+| The gzip bomb | It has parallel inflation, and the first bound of 1 MiB. But data that swells so much is never shared out, so a new case hides 3 GB behind ordinary rows. There a piece may have the 2 MiB that are reserved for it, and all that is allocated is bounded too |
+| `differenceThatShowsIsCaught` | Every history in which the cluster's setting decided a clash must be caught, and there must be one |
+
+## The changes after cf6b068b
+
+The same model judged these, by reading. Tests that only gained cases are left out.
+
+| Test | Verdict |
+|---|---|
+| The checker's `UPLOAD_COUNTS` | Weaker in one case, by this model itself, so nobody else has judged it. The last file needn't be called a repeat if the shards may have been changed since it came. The product never did so, and the promises now say that |
+| `DifferencesTest.mergeOfAKeyDoesNotHideItsDifferingRows` | Stricter. It was an expected failure, which has moved to a narrower case |
+| `DormantCopiesTest`, `StrandedNodesTest.whatWasKept…` | Changed with the product: a copy leaves the shelf when it changes, and no longer when it wakes or an outage ends. The tests of purges and drops are untouched, and a search of real nodes' files found no purged value |
+| `StrandedNodesTest.everyCopyRestarts…` | Stricter: the restart comes after 2 s again |
+| `PointerServiceTest`, `SyncedAppendsTest`, `PointerChangesTest` | As strict, on plain sockets. A refusal is now any closed connection, beside a call that must succeed |
+| `HeavyUseTest`, `Loaded`, `FakeDisk`, `LinkPaceTest`, `JsonLinesTest` | Stricter, by further assertions or inputs |
+| `ValueTextsTest` | The same texts, read one step sooner. `ParquetTest` still follows them into rows |
+| `ShelfFileTest`, `SplitShelfTest`, `RowMatcherTest`, `ProgressWatchTest`, `PacedSendingTest`, `LedgerTest`, `LogFailureTest`, `LogRecoveryTest`, `ReadErrorsTest`, `LayersTest`, `Installation` | The same assertions, through new signatures or set-up |
