@@ -98,8 +98,41 @@ In six replaces of 30M rows each way, on two cores, the builder took 5.4 to 7.9 
 A comparison on 32 cores was lost to a slow host. In a second, of one run each, the warm builder took 47 CPU s for the main job, against 37 with the clock. That is thin evidence, but the main job counts for more, so the clock is back.
 It should run only while an upload does, which is not built.
 
+With the clock, it still took 0.25 cores, and its full collections came every 25 s by ZGC's rule for the allocation rate. The clock can't be switched while the JVM runs, and Java can't ask for a young collection.
+
+## Copies that are awake
+
+The restarts above had most tables dormant. With all 50,000 awake it took 17.5 and 18.5 s on three cores, since each came from the store. In a profile, the compilers took 14 s of the processor, the store's client 6, the collector 6 and the tasks 5.
+
+| Option | Verdict |
+|---|---|
+| Ready at once, and load small tables when they are asked for | A rolling restart would move on while the copies were still missing. No |
+| Write all copies at a planned stop | Nothing for a crash. Not built |
+| Write through at each commit | A write on every copy for every commit. No |
+| **A copy goes to the shelf once it has not changed for five minutes, and stays until it changes** | Chosen. A wake no longer erases it, so a table that is only read is written once |
+| Keep copies with mapped files dormant | Somebody would have to own their files. They wake after the node is ready, or when asked for, and only then are leftovers deleted. Shards and tables of over 16 row files still open first |
+
+| Three cores of a busy machine, no archive of classes | Seconds | Its CPU, s |
+|---|---|---|
+| 50,000 tables with 1.7 GB, 5,000 of them mapped, all unchanged for five minutes | 3.4, 3.0, and 4.0 under a profiler | 6.3 to 7.3 |
+| 500,000, with a heap of 700 MB | 12.8, 10.4 | 24, 19 |
+| With a heap of 4 GB | 7.9, 7.0, 9.8 | 11.7 to 14.2 |
+| In turn with those: maps made at their full size, one lookup less for each table, and a cheaper key for placements | 6.6, 7.7, 8.1 | 12.1 to 14.8 |
+
+The last step is within the noise. Before it, listeners were already spared the first share's tables. Tables that keep changing still come from the store, at the old cost.
+
+| Stage for 500,000 tables, from profiles | Seconds | Limit, by my estimate |
+|---|---|---|
+| The JVM, until the node listens | 1.7 to 2.3 | 1 with an archive |
+| The pointer node divides and encodes the share | 1.0 | 0.3 |
+| It sends that, now in pieces four times as large | About 0.3, by my sums | 0.1 |
+| A million records into the mirror | 1.1 | 0.3 |
+| Matching the shelf to it, and listing the rest | 1.1 | 0.3 |
+| The compilers and the collector, on the same three cores | 6 of CPU, and 10 with the small heap | |
+
+So 5 s is met with 50,000 tables, and missed with 500,000. That would take a mirror of flat arrays that is used as it arrives, in place of seven objects for each table.
+
 ## What is left
 
 - The pointer node's three maps at a cold start. All five nodes took 52 and 61 s on two cores.
-- A copy with mapped files gets its snapshot from the store at each start.
 - Every node still keeps a record for each tenant and token.

@@ -211,9 +211,76 @@ less room, for which the next was let go of. That memory now counts as room, up 
 Reading the code found two more faults. A purged row stayed in the cache of rows for as long as its tenant looked up other keys, so pages now age, and erase within 20 minutes what nobody finds.
 And lookups of over 1,024 keys waited for the disk on the few threads that compute.
 
+## What the JVM kept
+
+`experiments/capacity/ledger.py` lists a node's memory after each phase. The node had 832 MB, a heap of 256, and was told of 32 cores. It held 273 MB at first, 165 after a replace, 110 after a second and 70 after a third.
+
+| Cause | Size | Now |
+|---|---|---|
+| The threads that stream files end after an idle minute. Netty gives each new one another arena, whose first chunk of 4 MiB it never frees | 64 MB a replace, up to 168 here | A pool with an arena for each 128 MB of heap. Direct memory stayed at 19 to 35 MB through four replaces |
+| Once glibc has freed a large block, it keeps twice that in each arena. A trim by hand gave back 44 MB | Not told apart from what the next timed trim would have freed | Fixed thresholds, once memory is scarce. Not measured alone |
+| The heap's goal was 512 MB above what was live, so a small heap always filled | 50 MB were live | A quarter of the heap at most. Of 512 MB it took 298, and 420 after three scans |
+| The system's cache had an eighth, beside the heap's unused part, which it fills anyway | About 80 MB of 2,048 | A sixteenth, toward which that part counts |
+| Each dip of the free memory pushed a table out | | Half of the slack is used up first |
+| Small copies that were let go of waited a minute for the collector, and past their bound pushed out the next | Probably the 50 MB that spoilt one stall of four after the fixes above (130 ms) | They now ask for a collection |
+| Linux evicts the program too. In two minutes, `perf` saw an event loop wait for the disk once, for a page of Netty's library | | Private copies of the libraries' pages, about 30 MB. No such fault was seen in two runs of five minutes |
+
+Locking those pages needs a privilege. Moving a copy over them, as for tables, would race with writers and hide their names from profilers. So the kernel is asked to act as if they were written.
+A class that is used for the first time is still read from its jar.
+
+I thought of giving away the heap's unused part too, and letting go when the heap grows. That would be 250 MB more here. But a heap can grow faster than tables are let go of, and the kernel would then kill the node.
+
+**Holding rows or blocks** in place of whole tables can't protect a p99. A lookup has some 28 keys, so 99% of lookups need 99.96% of keys. With Zipf keys the rarest tenth of a table still gets about 1% of them, and absent keys fall anywhere.
+It helps the median, which the cache of rows already does.
+
+### The run after that
+
+On 32 cores, with 2,048 MB and the default heap of 512, where the earlier runs had 384. Each figure is one phase of 9 s, or one replace of 2.5 to 2.7 s. None of 33 million answers was wrong.
+The node held 1,051 to 1,082 MB through four replaces. `echo.c` ran beside it: a thousand round trips a second between two threads of C, with no Almanac in them.
+
+| p99, ms | Hot | The bare echo | Cold |
+|---|---|---|---|
+| Steady | 0.88, 0.96 | 0.66, 0.77 | 5.6, 5.4. The bare disk took 4.3, and 3.6 for two blocks a key |
+| The disk stalls, after one replace and after four | 1.54, 1.30 | 0.93, 1.29 | |
+| A scan | 3.33, 4.48 | 3.04, 3.60 | 10, 11 |
+| A replace | 3.65, 4.96 | 2.57, 2.19, with the making of the file | 17, 18 |
+| A new hot set, in spans of 10 s | 7.01, 3.57, 1.43, 1.42 | 0.91 over the first three, 0.51 | 8.3, 5.3, 6.8, 6.7 |
+| No limit: steady, a scan, a replace | 1.63, 6.82, 6.27 | 0.83, 2.03, 2.43 | 5.5, 9.0, 12 |
+| The node on ten cores of its own: steady, a scan, a replace | 0.97, 4.32, 3.12 | | 4.5, 12, 15 |
+| And its event loops alone on four of those: a scan, a replace | 1.46, 2.69 | | 7.7, 25 |
+
+**Beside a scan, the machine itself misses the target.** The echo had four fifths or more of the hot p99. The trace names those behind whom the loops waited: in the worse scan, 837 ms behind the scan's readers and 193 behind other readers of the disk,
+against 184 ms of running. This kernel has `preempt=none`, so a thread keeps its core while it is in the kernel, whatever its priority. That would explain why niceness and shorter turns gained nothing.
+Why a loop is woken there while other cores idle is still not known. Beside a replace the waits are spread over all the machine's processes, and the generator alone was 1.4 to 1.9 ms late.
+
+**Other ways to read gain nothing.** `reads.c` reads 100 scattered pages, 400 times each way in turn, on a busy machine.
+
+| | Median, ms | p99 | Processor time for a page, µs |
+|---|---|---|---|
+| `madvise`, as the node does | 0.77 | 3.1 | 4.8 |
+| `process_madvise`, two calls in all | 0.75 | 4.1 | 3.8 |
+| `posix_fadvise` and `pread` | 0.77 | 3.5 | 3.8 |
+| Direct reads, submitted together | 0.81 | 3.1 | 1.9 |
+
+It leaves out the eviction that each read causes in a full cgroup, which only direct reads would spare.
+
+## The pointer node's heap
+
+Class histograms, four minutes apart, showed two things growing: Ratis's entries and their index, at about 600 bytes an entry, and the feed's ring. Both have bounds, which light traffic takes hours to reach.
+With a heap of 256 MB, whose bounds are a quarter and an eighth of the largest, and 170 entries a second:
+
+| Second | 2 | 86 | 170 | 212 | 233 | 338 | 358 | 400 |
+|---|---|---|---|---|---|---|---|---|
+| Live MB | 17 | 28 | 41 | 45 | 38 | 50 | 45 | 45 |
+| Thousands of entries in the log | 0 | 12 | 26 | 34 | 37 | 58 | 39 | 49 |
+| Thousands of changes in the ring | 0 | 18 | 39 | 42 | 42 | 41 | 40 | 41 |
+
+So it is no leak. By my sums a large heap levels at 200 to 270 MB. To level sooner, the log would need smaller segments, since Ratis closes none by the clock. Each new segment costs syncs for which edits wait, so that was left.
+
+One thing was kept for good: the image from which the last mirror had started, with a second list of all records. It now goes after 2 s.
+
 ## Not built
 
-- Direct reads, submitted together, would spare most of the 30 to 66 µs of processor time that a read through a mapping takes here. Scans would lose the system's cache.
 - Counts, digests and a rebase's reads of a cold copy still wait for the disk on the threads that compute. Light lookups don't use those.
 - Codecs count toward a node's tables, but stay on the heap however cold.
 - Serving nodes that share a host don't count each other's files, so they may not notice that memory is scarce.

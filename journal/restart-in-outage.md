@@ -41,7 +41,7 @@ The first test of this passed without the fix, since it peeked at the copy and n
 
 With the store up, copies load as after any start. Without it, large files and dormant copies are on the disk, but an awake copy's snapshot and small files were only on the heap.
 
-Writing those through would cost every commit a write on every copy. But no pointer moves while the store is down, so the `Reserve` writes them once, about three seconds into the outage, and erases them after it.
+Writing those through would cost every commit a write on every copy. But no pointer moves while the store is down, so the `Reserve` writes them once, as soon as it finds the store down. Each stays [until its table changes](dormant-copies.md#copies-that-are-awake).
 A process that dies sooner than that leaves only its dormant copies.
 
 The first version kept only copies that were at their pointers, and passed the simulation. Under the checker only the quiet tables answered: a busy table's last commit lands just before the store goes,
