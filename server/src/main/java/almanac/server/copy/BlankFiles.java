@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
 /**
  * Keeps a RAM disk's pages ready for the next replace of its largest table, while memory is ample. Taking pages then would
  * hold up lookups, and on a virtual machine those that it has never used cost thirty times as much. See
- * journal/main-job-memory.md. One thread at a time.
+ * journal/main-job-cold.md. One thread at a time.
  */
 final class BlankFiles {
     /** Of the RAM disk and of the memory. Files are made while more is free, and deleted while less than the next is. */
@@ -39,6 +39,7 @@ final class BlankFiles {
 
     private static final double SHORT_SHARE = 0.3;
     private static final long LEAST_BYTES = 64 << 20;
+    private static final String DRAFT = "blank";
     private static final long LOOK_MILLIS = 250;
 
     /** Soon after a replace, the files that it has replaced come free. */
@@ -58,7 +59,7 @@ final class BlankFiles {
     private int made;
 
     BlankFiles(Path folder, Trash trash, Supplier<Map<Path, Long>> mapped, DoubleSupplier freeShare, long leastBytes) {
-        this.draft = folder.resolve("blank");
+        this.draft = folder.resolve(DRAFT);
         this.trash = trash;
         this.mapped = mapped;
         this.freeShare = freeShare;
@@ -67,6 +68,7 @@ final class BlankFiles {
 
     /** @param mapped the folder's large files, with their sizes */
     static void keep(Path folder, Trash trash, Supplier<Map<Path, Long>> mapped, Troubles troubles) throws IOException {
+        Files.deleteIfExists(folder.resolve(DRAFT));
         FileStore disk = Files.getFileStore(folder);
         FreeMemory memory = new FreeMemory(Path.of("/"));
         BlankFiles blanks = new BlankFiles(folder, trash, mapped, () -> freeShare(disk, memory), LEAST_BYTES);
@@ -76,6 +78,11 @@ final class BlankFiles {
                         LOOK_MILLIS,
                         LOOK_MILLIS,
                         TimeUnit.MILLISECONDS);
+    }
+
+    /** Nobody else may discard it, since it may still be written to. */
+    static boolean isDraft(Path path) {
+        return path.endsWith(DRAFT);
     }
 
     void look() {

@@ -291,7 +291,10 @@ public final class CopyFolder implements MappedFiles {
             inherited.clear();
             memory.expect(0);
             try (Stream<Path> files = Files.list(folder)) {
-                files.filter(path -> !Trash.holds(path) && !packed.holds(path) && !shelf.holds(path))
+                files.filter(path -> !Trash.holds(path)
+                                && !packed.holds(path)
+                                && !shelf.holds(path)
+                                && !BlankFiles.isDraft(path))
                         .forEach(mappings::discardIfUnused);
             } catch (IOException e) {
                 LOG.warn("Old copies in {} can't be listed", folder, e);
