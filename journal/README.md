@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Tracing the main job](main-job.md)
 - [The main job: fewer hand-offs, and a cheaper index](main-job-cpu.md)
 - [What users really send](senders.md)
+- [The main job: fresh memory and cold code](main-job-cold.md)
 - [The main job in turn with 0.2.0](main-job-runs.md)
 - [Shards: the file's side](shards.md)
 - [Shards: lookups, and the rule of `auto`](shard-lookups.md)

@@ -69,6 +69,8 @@ The builder took 280 ns a row there, twice what it takes in the main job. It is 
 
 ## Left
 
+[The next round](main-job-cold.md) took these up.
+
 1. The first two or three GiB of a file arrive up to a third slower than the rest. That is not traced.
 2. Where huge pages come from memory that the machine has never touched, they cost 1.3 to 3.8 CPU s a GB, not 0.15. Such a run takes twice as long.
 3. The builder zeroes, copies, sums, scans and copies each piece in separate passes, for about 6 CPU s.
