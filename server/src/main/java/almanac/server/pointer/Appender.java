@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Appender extends LogAppenderBase {
     /** Where a test may fail the sender. */
+    static final String STARTS = "Appender.run";
+
     static final String SENDS = "Appender.send";
 
     private static final int MOST_IN_FLIGHT = 8;
@@ -79,6 +81,7 @@ final class Appender extends LogAppenderBase {
     @Override
     public void run() throws InterruptedException, IOException {
         try {
+            CodeInjectionForTesting.execute(STARTS, getServer().getId(), getFollowerId());
             answers.start();
             heartbeats.start();
             while (isRunning()) {
@@ -129,7 +132,7 @@ final class Appender extends LogAppenderBase {
         if (request == null) {
             return getFollower().getCommitIndex() + 1 < getRaftLog().getNextIndex() ? NEWS_DELAY_NANOS : IDLE_NANOS;
         }
-        CodeInjectionForTesting.execute(SENDS, getServer().getId(), getFollowerId(), request);
+        CodeInjectionForTesting.execute(SENDS, getServer().getId(), getFollowerId());
         sentNanos = System.nanoTime();
         getFollower().updateLastRpcSendTime(false);
         try {
@@ -150,11 +153,18 @@ final class Appender extends LogAppenderBase {
         inFlight.put(call, request.getEntries(0).getIndex());
         getFollower().increaseNextIndex(request.getEntriesList().getLast().getIndex() + 1);
         rest.sent(System.nanoTime());
-        return pledged(request);
+        return pledged(admitting(request));
     }
 
     private synchronized AppendEntriesRequestProto heartbeat() throws RaftLogIOException {
-        return pledged(newAppendEntriesRequest(nextCall.getAndIncrement(), true));
+        return pledged(admitting(newAppendEntriesRequest(nextCall.getAndIncrement(), true)));
+    }
+
+    /** Once it has replaced a failed sender, Ratis tells even a voter that it is still joining. A new one would never vote. */
+    private AppendEntriesRequestProto admitting(AppendEntriesRequestProto request) {
+        return request.getInitializing() && getServer().getRaftConf().getPeer(getFollowerId()) != null
+                ? request.toBuilder().setInitializing(false).build()
+                : request;
     }
 
     /** A leader's own log counts toward a commit, and a follower may hear of that before the leader applies it. */

@@ -17,10 +17,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PointerChangesTest {
     @TempDir
@@ -247,13 +248,12 @@ class PointerChangesTest {
         }
     }
 
-    @Test
-    void voterWhoseSenderRatisDroppedGetsEntriesAgain() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {Appender.STARTS, Appender.SENDS})
+    void voterWhoseSenderRatisDroppedGetsEntriesAgain(String moment) throws IOException {
         AtomicBoolean dropped = new AtomicBoolean();
-        CodeInjectionForTesting.put(Appender.SENDS, (_, _, arguments) -> {
-            if (arguments[0] instanceof AppendEntriesRequestProto append
-                    && append.getServerRequest().getReplyId().toStringUtf8().equals("p3")
-                    && dropped.compareAndSet(false, true)) {
+        CodeInjectionForTesting.put(moment, (_, follower, _) -> {
+            if (follower.toString().equals("p3") && dropped.compareAndSet(false, true)) {
                 throw new IllegalStateException("the newcomer's sender fails");
             }
             return false;
@@ -266,7 +266,7 @@ class PointerChangesTest {
 
             assertThat(dropped).isTrue();
         } finally {
-            CodeInjectionForTesting.remove(Appender.SENDS);
+            CodeInjectionForTesting.remove(moment);
         }
     }
 
