@@ -4,7 +4,9 @@ import com.github.luben.zstd.ZstdInputStream;
 import java.lang.management.ManagementFactory;
 
 /** Unzips FILE.zst...: the library and ZstdStream in turn, the last of four times. Figures are ns for each byte that comes out. */
-final ExecutorService threads = Executors.newFixedThreadPool(8, Thread.ofPlatform().daemon().factory());
+final int count = Integer.getInteger("threads", 8);
+
+final ExecutorService threads = Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().factory());
 
 void main(String[] files) throws Exception {
     for (String file : files) {
@@ -19,7 +21,7 @@ void main(String[] files) throws Exception {
                     throw new UncheckedIOException(e);
                 }
             }) + " | ours " + timed(each -> {
-                try (var stream = new ZstdStream(new Inflaters(threads, 8, 1 << 30))) {
+                try (var stream = new ZstdStream(new Inflaters(threads, count, 1 << 30))) {
                     stream.feed(zipped);
                     for (byte[] piece; (piece = stream.poll()).length > 0; ) each.accept(ByteBuffer.wrap(piece));
                 }

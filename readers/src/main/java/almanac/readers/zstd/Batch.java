@@ -1,5 +1,8 @@
 package almanac.readers.zstd;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+
 import static almanac.readers.zstd.Frame.require;
 
 import com.github.luben.zstd.Zstd;
@@ -9,13 +12,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Consecutive blocks of a frame, which are decoded as one task.
+ * Consecutive blocks of a frame, which are decoded together.
  *
  * @param checksum the frame's, if this ends one that has it
  */
 record Batch(Frame frame, List<Block> blocks, boolean startsFrame, boolean endsFrame, int checksum) {
     /** Decoded, they take no more than an inflater's reservation. */
-    static final int MOST_BLOCKS = 8;
+    static final int MOST_BLOCKS = 6;
 
     /** No optional field, and a window of one block. */
     private static final byte[] DESCRIPTORS = {0, 7 << 3};
@@ -23,7 +26,21 @@ record Batch(Frame frame, List<Block> blocks, boolean startsFrame, boolean endsF
     private static final byte[] EMPTY_LAST_BLOCK = {1, 0, 0};
 
     /** @param out has the length of what the blocks unzip to, and is still empty */
-    record Decoded(List<Sequences> sequences, byte[] literals, int firstLiteral, byte[] out) {}
+    record Decoded(List<Moves> moves, byte[] literals, int firstLiteral, byte[] out) {}
+
+    /** @param places of each block, and of the one after them */
+    record Placed(List<Sequences> sequences, List<Place> places) {
+        static Placed at(Place first, List<Sequences> sequences) {
+            List<Place> places = new ArrayList<>(List.of(first));
+            sequences.forEach(block -> places.add(places.getLast().after(block)));
+            return new Placed(sequences, places);
+        }
+    }
+
+    /** On any thread. */
+    List<Sequences> sequences() {
+        return blocks.stream().map(Sequences::new).toList();
+    }
 
     int zippedBytes() {
         return blocks.stream()
@@ -32,8 +49,8 @@ record Batch(Frame frame, List<Block> blocks, boolean startsFrame, boolean endsF
     }
 
     /** On any thread. The library decodes the literals, from a frame that has them alone, after those that brought their tree. */
-    Decoded decode() {
-        List<Sequences> sequences = blocks.stream().map(Sequences::new).toList();
+    Decoded decode(Placed placed) {
+        List<Sequences> sequences = placed.sequences();
         Block.Literals tree = blocks.getFirst().earlierTree;
         List<Block.Literals> all = Stream.concat(
                         Stream.ofNullable(tree), blocks.stream().map(block -> block.literals))
@@ -47,10 +64,10 @@ record Batch(Frame frame, List<Block> blocks, boolean startsFrame, boolean endsF
         all.forEach(some -> some.writeTo(alone));
         alone.put(EMPTY_LAST_BLOCK);
         int count = all.stream().mapToInt(Block.Literals::count).sum();
-        byte[] literals = new byte[count + Window.SLACK_BYTES];
+        byte[] literals = new byte[count + Long.BYTES];
         require(Zstd.decompressByteArray(literals, 0, literals.length, alone.array(), 0, alone.position()) == count);
         return new Decoded(
-                sequences,
+                IntStream.range(0, blocks.size()).mapToObj(block -> new Moves(sequences.get(block), placed.places().get(block))).toList(),
                 literals,
                 tree == null ? 0 : tree.count(),
                 new byte[sequences.stream().mapToInt(block -> block.blockBytes).sum()]);

@@ -20,7 +20,10 @@ final class Sequences {
     /** The stand-ins are 2, 3 and 4 times this. Real offsets, even damaged ones, stay far below the first. */
     private static final int STAND_IN = 1 << 24;
 
-    final long[] all;
+    private final long[] all;
+
+    /** That its runs of literals and its matches take, each rounded up. */
+    final int words;
 
     /** What the block unzips to. */
     final int blockBytes;
@@ -39,12 +42,19 @@ final class Sequences {
         }
         long literals = 0;
         long matched = 0;
+        int rounded = 0;
         for (long sequence : all) {
             literals += literalBytes(sequence);
             matched += matchBytes(sequence);
+            rounded += wordsOf(literalBytes(sequence)) + wordsOf(matchBytes(sequence));
         }
         require(literals <= block.literals.count() && block.literals.count() + matched <= Block.MOST_BYTES);
         blockBytes = block.literals.count() + (int) matched;
+        words = rounded + wordsOf(block.literals.count() - (int) literals);
+    }
+
+    static int wordsOf(int bytes) {
+        return (bytes + Long.BYTES - 1) >> 3;
     }
 
     static int literalBytes(long sequence) {
@@ -59,11 +69,15 @@ final class Sequences {
         return (int) (sequence >>> 2 * LENGTH_BITS);
     }
 
-    /** Takes the three offsets before the block, and returns those after it. */
-    int[] follow(int[] before) {
+    /** All of them, given the three offsets before the block. */
+    long[] following(int[] before) {
         for (int at = 0; at <= lastUnknown; at++) {
             all[at] = withOffset(all[at], known(offset(all[at]), before));
         }
+        return all;
+    }
+
+    int[] offsetsAfter(int[] before) {
         return new int[] {known(lastOffsets[0], before), known(lastOffsets[1], before), known(lastOffsets[2], before)};
     }
 

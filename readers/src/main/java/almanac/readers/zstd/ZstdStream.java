@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Unzips zstd data as its pieces are handed in. Most of that work is undoing the entropy codes, for which a block needs only the headers
- * of those before it. Other threads do that, and the caller's only copies literals and matches. It fails with the library's
+ * of those before it. Other threads do that, and the caller's only makes the {@link Moves}. It fails with the library's
  * {@link ZstdException}. One thread at a time.
  */
 public final class ZstdStream implements AutoCloseable {
@@ -32,17 +32,22 @@ public final class ZstdStream implements AutoCloseable {
     private static final int LEAST_SHARED_BYTES = 4 << 10;
 
     /** The caller's thread keeps up with fewer. */
-    private static final int MOST_AHEAD = 12;
+    private static final int MOST_AHEAD = 20;
 
     private record Ahead(Batch batch, CompletableFuture<Batch.Decoded> decoded, boolean isReserved) {}
 
     private final Inflaters inflaters;
     private final Framing framing = new Framing();
     private final Deque<Ahead> ahead = new ArrayDeque<>();
-    private final Window window = new Window();
     private final StreamingXXHash64 checksum = XXHashFactory.fastestInstance().newStreamingHash64(0);
     private CompletableFuture<Void> summed = CompletableFuture.completedFuture(null);
     private long frameBytes;
+
+    /** That of the next block to be shared out. */
+    private CompletableFuture<Place> place = new CompletableFuture<>();
+
+    /** In which the moves are made. */
+    private byte[] window = {};
 
     /** In what follows the batches that are ahead. */
     private @Nullable RuntimeException flaw;
@@ -121,7 +126,10 @@ public final class ZstdStream implements AutoCloseable {
             }
             Executor thread =
                     isReserved && batch.zippedBytes() >= LEAST_SHARED_BYTES ? inflaters.threads : Runnable::run;
-            ahead.add(new Ahead(batch, CompletableFuture.supplyAsync(batch::decode, thread), isReserved));
+            CompletableFuture<Batch.Placed> placed = (batch.startsFrame() ? CompletableFuture.completedFuture(Place.firstIn(batch.frame())) : place)
+                    .thenCombine(CompletableFuture.supplyAsync(batch::sequences, thread), Batch.Placed::at);
+            place = placed.thenApply(all -> all.places().getLast());
+            ahead.add(new Ahead(batch, placed.thenApplyAsync(batch::decode, thread), isReserved));
         }
     }
 
@@ -143,7 +151,6 @@ public final class ZstdStream implements AutoCloseable {
     private byte[] unzip(Batch batch, Batch.Decoded decoded) {
         Frame frame = batch.frame();
         if (batch.startsFrame()) {
-            window.startFrame((int) frame.windowBytes());
             checksum.reset();
             frameBytes = 0;
         }
@@ -151,10 +158,11 @@ public final class ZstdStream implements AutoCloseable {
         for (int block = 0, literal = decoded.firstLiteral(), at = 0;
                 block < batch.blocks().size();
                 block++) {
-            Sequences sequences = decoded.sequences().get(block);
-            window.add(sequences, decoded.literals(), literal, out, at);
-            literal += batch.blocks().get(block).literals.count();
-            at += sequences.blockBytes;
+            Moves moves = decoded.moves().get(block);
+            int literals = batch.blocks().get(block).literals.count();
+            window = moves.make(window, decoded.literals(), literal, literals, out, at);
+            literal += literals;
+            at += moves.blockBytes();
         }
         frameBytes += out.length;
         if (frame.hasChecksum()) {

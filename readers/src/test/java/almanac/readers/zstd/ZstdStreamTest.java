@@ -99,7 +99,7 @@ class ZstdStreamTest {
     @Test
     void aBombIsUnzippedNoFurtherAheadThanThereIsRoomFor() throws IOException {
         ByteArrayOutputStream bomb = new ByteArrayOutputStream();
-        byte[] zeros = new byte[1 << 20];
+        byte[] zeros = new byte[Batch.MOST_BLOCKS * Block.MOST_BYTES];
         try (ZstdOutputStream out = new ZstdOutputStream(bomb, 1)) {
             for (int seed = 0; seed < 100; seed++) {
                 byte[] noise = new byte[5000];
@@ -112,8 +112,8 @@ class ZstdStreamTest {
         try (ZstdStream stream = new ZstdStream(inline)) {
             stream.feed(bomb.toByteArray());
 
-            assertThat(stream.poll()).hasSize(1 << 20);
-            assertThat(tasks).isEqualTo(4);
+            assertThat(stream.poll()).hasSameSizeAs(zeros);
+            assertThat(tasks).isEqualTo(2 * 4);
             assertThat(stream.hasRoom()).isFalse();
         }
         assertThat(inline.room()).isEqualTo(4);
