@@ -30,6 +30,24 @@ PyArrow's groups of a million rows would have been half serial. A file with one 
 
 Chunks join CSV's `ChunkQueue`, so order, line numbers and the first error work as before. Both new formats block on a thread of their own, which took half the code of CSV's state machine.
 
+## A column at a time
+
+A model measured and wrote this section. Each value had gone through three calls whose target changed with every column, and each row was then checked and copied again.
+Now a column is decoded 256 values at a time, a dictionary is spelled once, and `PlainRows` takes the rows that have no flaw. Any other row takes the old way, so errors are as they were.
+
+`experiments/intake/Packs.java` on a busy Xeon, with old and new side by side. The files are DuckDB's, and the last two were not tuned on.
+
+| Reading a row, ns | Before | After | The same rows as CSV |
+|---|---|---|---|
+| A long, a double and a string | 215 | 166, and 150 once fractions lost their loop | 30 |
+| 50 columns | 3,890 | 1,520 | 410 |
+| Events: a hash, a time, a path, a decimal | 784 | 561 | |
+| People: an address, a date, a double of 17 digits | 719 | 473 | |
+
+What is left is spelling numbers, Snappy, and one copy of each cell. A double with more than six decimals still goes through `Double.toString`. Packing typed values without spelling them was not built: it needs a second way into every codec.
+
+JSON objects with an escape had each gone to a new parser of Jackson's, and Python escapes all that isn't ASCII. On the quick path, a line of free text takes 890 ns where it took 1,660. Lines without escapes take what they did.
+
 ## Types as text
 
 ISO 8601 and Java's `1.0E7` were the obvious spellings. DuckDB's were chosen, since a source that switches from CSV to Parquet then changes no cell, and since they can be checked:
