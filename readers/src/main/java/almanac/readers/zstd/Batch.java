@@ -1,14 +1,13 @@
 package almanac.readers.zstd;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-
 import static almanac.readers.zstd.Frame.require;
 
 import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,7 +66,10 @@ record Batch(Frame frame, List<Block> blocks, boolean startsFrame, boolean endsF
         byte[] literals = new byte[count + Long.BYTES];
         require(Zstd.decompressByteArray(literals, 0, literals.length, alone.array(), 0, alone.position()) == count);
         return new Decoded(
-                IntStream.range(0, blocks.size()).mapToObj(block -> new Moves(sequences.get(block), placed.places().get(block))).toList(),
+                IntStream.range(0, blocks.size())
+                        .mapToObj(block ->
+                                new Moves(sequences.get(block), placed.places().get(block)))
+                        .toList(),
                 literals,
                 tree == null ? 0 : tree.count(),
                 new byte[sequences.stream().mapToInt(block -> block.blockBytes).sum()]);

@@ -47,7 +47,8 @@ final class Moves {
         int end = place.position() + blockBytes;
         byte[] all = RING + end + Long.BYTES <= before.length
                 ? before
-                : Arrays.copyOf(before, RING + Math.min(2 * end, place.windowBytes() + Block.MOST_BYTES) + 2 * Long.BYTES);
+                : Arrays.copyOf(
+                        before, RING + Math.min(2 * end, place.windowBytes() + Block.MOST_BYTES) + 2 * Long.BYTES);
         System.arraycopy(literals, firstLiteral, all, 0, literalBytes);
         make(moves, count, all, RING + place.position());
         System.arraycopy(all, RING + place.position(), out, outAt, blockBytes);
@@ -108,7 +109,8 @@ final class Moves {
         }
         // A match that overlaps itself repeats, so each step doubles its distance, until that is a word.
         while (position < end) {
-            addMatch(match, position - match < Long.BYTES ? Math.min(position - match, end - position) : end - position);
+            addMatch(
+                    match, position - match < Long.BYTES ? Math.min(position - match, end - position) : end - position);
         }
     }
 

@@ -126,7 +126,9 @@ public final class ZstdStream implements AutoCloseable {
             }
             Executor thread =
                     isReserved && batch.zippedBytes() >= LEAST_SHARED_BYTES ? inflaters.threads : Runnable::run;
-            CompletableFuture<Batch.Placed> placed = (batch.startsFrame() ? CompletableFuture.completedFuture(Place.firstIn(batch.frame())) : place)
+            CompletableFuture<Batch.Placed> placed = (batch.startsFrame()
+                            ? CompletableFuture.completedFuture(Place.firstIn(batch.frame()))
+                            : place)
                     .thenCombine(CompletableFuture.supplyAsync(batch::sequences, thread), Batch.Placed::at);
             place = placed.thenApply(all -> all.places().getLast());
             ahead.add(new Ahead(batch, placed.thenApplyAsync(batch::decode, thread), isReserved));
