@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +32,7 @@ public final class Learner {
 
     private static final int BYTES_PER_LESSON = 32 << 20;
 
-    private record Lesson(ColumnLessons column, Chunk chunk, AtomicBoolean isTaken, CompletableFuture<Column> learnt) {
-        void takeIfFree() {
-            if (!isTaken.getAndSet(true)) {
-                learnt.completeAsync(() -> column.learn(chunk, /* mustLast= */ false), Runnable::run);
-            }
-        }
-    }
-
     private final int plainBytesPerField;
-
-    /** One for each column, while they are under way. */
-    private List<Lesson> firstLessons = List.of();
 
     /** Empty while the file is left plain. */
     private final List<ColumnLessons> past = new ArrayList<>();
@@ -72,25 +59,7 @@ public final class Learner {
         return learner;
     }
 
-    /** Threads that would wait for the first lessons take some of them. Those are all learnt from one chunk. */
-    Codec codecFor(Chunk chunk) {
-        List<Lesson> first = firstLessonsAt(chunk);
-        first.forEach(Lesson::takeIfFree);
-        return codecAfter(first);
-    }
-
-    private synchronized Codec codecAfter(List<Lesson> first) {
-        if (!first.isEmpty() && !firstLessons.isEmpty()) {
-            codec = new Codec(
-                    first.stream().map(lesson -> lesson.learnt().join()).toList());
-            first.forEach(lesson -> past.add(lesson.column()));
-            lessons += first.size();
-            firstLessons = List.of();
-        }
-        return requireNonNull(codec);
-    }
-
-    private synchronized List<Lesson> firstLessonsAt(Chunk chunk) {
+    synchronized Codec codecFor(Chunk chunk) {
         if (codec == null) {
             codec = Codec.plain(chunk.fields());
         }
@@ -98,15 +67,12 @@ public final class Learner {
             throw new IllegalArgumentException("the rows of one file differ in their number of cells");
         }
         if (past.isEmpty()
-                && firstLessons.isEmpty()
                 && !isFixed
                 && seenBytes + bytesOf(chunk) >= Math.min(MOST_PLAIN_BYTES, plainBytesPerField * chunk.fields())) {
-            firstLessons = IntStream.range(0, chunk.fields())
-                    .mapToObj(field ->
-                            new Lesson(new ColumnLessons(field), chunk, new AtomicBoolean(), new CompletableFuture<>()))
-                    .toList();
+            IntStream.range(0, chunk.fields()).forEach(field -> past.add(new ColumnLessons(field)));
+            codec = new Codec(past.stream().map(column -> learn(column, chunk)).toList());
         }
-        return firstLessons;
+        return codec;
     }
 
     /**

@@ -1,6 +1,5 @@
 package almanac.format.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.AnyRows;
@@ -10,10 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -33,30 +28,6 @@ class LearnerTest {
 
     private double bytesOfARow(IntFunction<List<String>> row) {
         return bytesOfARow(new Learner(0), 10_000, row);
-    }
-
-    @Test
-    void threadsThatShareTheFirstLessonsGetTheCodecOfOneAlone() throws Exception {
-        ChunkBuffer rows = new ChunkBuffer();
-        for (int cell = 0; cell < 30_000; cell++) {
-            byte[] text = Integer.toString(cell * 7919, 7 + cell % 30).getBytes(UTF_8);
-            rows.addField(text, 0, text.length);
-            if (cell % 30 == 29) {
-                rows.endRow();
-            }
-        }
-        Learner shared = new Learner(0);
-        List<Future<Codec>> codecs;
-        try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
-            codecs = threads.invokeAll(Collections.<Callable<Codec>>nCopies(4, () -> shared.codecFor(rows.chunk())));
-        }
-
-        Codec alone = new Learner(0).codecFor(rows.chunk());
-        assertThat(codecs).extracting(Future::resultNow).containsOnly(shared.codecFor(rows.chunk()));
-        for (int field = 0; field < 30; field++) {
-            assertThat(codecs.getFirst().get().column(field).encode())
-                    .isEqualTo(alone.column(field).encode());
-        }
     }
 
     @Test
