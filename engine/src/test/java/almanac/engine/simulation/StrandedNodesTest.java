@@ -168,6 +168,33 @@ class StrandedNodesTest {
         });
     }
 
+    /** Nothing can tell this from {@link #thatProofDoesNotCountBesideNodesThatMissedTheRun}. See journal/restart-in-outage.md. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyCopyRestartsWithBothServicesDownAndAnswersOnceEitherIsBack(boolean storeReturns) {
+        Scene.small(scene -> {
+            scene.replace("", file(20, "1"));
+            long version = scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+            cutAllFromThePointers(scene);
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
+            scene.cluster.machines.forEach(machine -> scene.cluster.objects.outOfReachOf.add(machine.life));
+            scene.outside.sleep(2000);
+            scene.cluster.with(Role.SERVE).forEach(StrandedNodesTest::restart);
+            scene.outside.sleep(6000);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, holder(scene), TABLE, 0));
+
+            for (Machine machine : scene.cluster.machines) {
+                if (storeReturns || !scene.cluster.with(Role.SERVE).contains(machine)) {
+                    scene.network.mend(machine.id, storeReturns ? Network.STORE : Network.POINTER);
+                }
+            }
+            scene.outside.sleep(10_000);
+            assertThat(lookUp(scene, holder(scene), TABLE, 0).version()).isEqualTo(version);
+        });
+    }
+
     @Test
     void copyThatWasAheadOfEveryOtherMirrorDoesNotGoBack() {
         Scene.small(scene -> {

@@ -6,6 +6,7 @@ import almanac.server.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
 
 class RaftSettingsTest {
@@ -20,5 +21,12 @@ class RaftSettingsTest {
         assertThat(small.ringBytes()).isEqualTo(8 << 20);
         assertThat(large.snapshotBytes()).isEqualTo(32 << 20);
         assertThat(large.ringBytes()).isEqualTo(64 << 20);
+    }
+
+    @Test
+    void ratisKeepsItsLongestTimeoutWhereRatisTimersSetsIt() throws ReflectiveOperationException {
+        Class<?> properties = Class.forName("org.apache.ratis.server.impl.DivisionPropertiesImpl");
+
+        assertThat(properties.getDeclaredField("rpcTimeoutMax").getType()).isEqualTo(TimeDuration.class);
     }
 }
