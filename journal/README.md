@@ -14,6 +14,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spacing the rounds of commits](spaced-rounds.md)
 - [The steady load, measured beside 0.2.0](steady-load.md)
 - [The peak of edits on one table, hop by hop](peak-edits.md)
+- [Raft's messages on plain sockets, and a follower that rests](raft-transport.md)
 - [What the history keeps, and what a bucket is asked](history-bytes.md)
 - [Kinds of key](kinds-of-key.md)
 - [Which runs to merge](compaction.md)

@@ -52,3 +52,20 @@ The target of 0.9 allows a missing name 3.2 times a key's time, and it takes 4 t
 In the same turns Valkey took 1.6 to 1.7 times as long at that depth, 1.4 times in batches of 100 (871 ns against 604), and as long singly. The code for batches is unchanged, so their 2.2 [on another day](steady-load.md#pipelined-lookups) shows how much the machine decides.
 Host names took 908 ns against 724 in 0.2.0. Unpacking them is 17% of the loop's time, and copying and checking their blocks 10%, which is the price of half the memory.
 Keeping each frame's row length beside its source gained nothing that two processes on one core could show, and was dropped.
+
+## Each stage of a deep lookup
+
+A model did this part too, on four cores of a busy Xeon with 10M rows (`experiments/resp-lookups/sides.sh`). Nothing was changed. In five turns a key took 470 ns at a depth of 128, 521 with 5% missing, and 751 in Valkey.
+That is 0.90 of the rate, and 1.6 times Valkey's. In seven more, batches took 614 against 1,021, and single keys 7,210 against 7,140.
+
+| ns of the 470, by the shares of a profile | Now | [The least](lookups-from-packed-rows.md#the-roofline) |
+|---|---|---|
+| Sockets: a reply has 95 bytes, and Valkey's 20 | 85 | 70 |
+| Loading an index line and a block ahead | 100 | 104 |
+| Copying and checking them | 55 | 20 |
+| Hashing, finding the frame, unpacking | 105 | 30 |
+| Parsing, gathering and replying | 100 | 30 |
+| The collector and the node's other threads | 25 | 0 |
+
+Twice Valkey is 375 ns, so the last three rows would have to shrink by two fifths. No method in them has 2% of the profile.
+Keeping a frame's row length beside its source, and finding the frame without a branch (`flat-frames.patch`), took 542 ns against 540, and 7% more when both shared a core. It was dropped.

@@ -82,7 +82,7 @@ What is left at that depth is 26% loads ahead, 14% copying and checking blocks, 
 
 - The third row's median on the hot table was 6.7 ms, against 5.9 and 6.3. No gain shows in the tail.
 - The shorter gap was not taken. Three windows can't show that a fifth more rounds are free, and every earlier run says that they aren't.
-- **A resting follower saves 0.45 core**, and a fifth of the pointer nodes' time on four cores too. It is the best lead, and is **not built**. The mock-up rests a fixed follower, even if the other is down.
+- **A resting follower saves 0.45 core**, and a fifth of the pointer nodes' time on four cores too. It is the best lead, and [was built later](raft-transport.md). The mock-up rests a fixed follower, even if the other is down.
   The product would have to choose the slower one, wake it when commits stall, and pass the fault tests.
 
 | Cores | Now | The least, from [bare figures](edit-tail.md#the-cpu) |
