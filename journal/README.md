@@ -119,6 +119,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Proof that a disk isn't old](proof.md)
 - [Answering after a restart in an outage](restart-in-outage.md)
 - [Slow is a fault, and starting without a map](slow-nodes.md)
+- [Outages that fed themselves](outages.md)
 - [Starting sooner](start-up.md)
 - [A backup that follows](following-backup.md)
 - [Upgrading loaded clusters](upgrades.md)

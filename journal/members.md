@@ -81,7 +81,7 @@ Each cold start sets both epochs to its first revision, which leaps when swaps m
 
 ## What still needs a person
 
-Both cases are a reboot beside a node that is lost and not yet replaced. Say A has rebooted, B has lived on and C is away. B may have been cut off while A and C confirmed a write, and A's disk may be from before it.
+Both cases are a machine's crash beside a node that is lost and not yet replaced; [a planned reboot](proof.md#a-planned-reboot) keeps its proof. Say A has rebooted, B has lived on and C is away. B may have been cut off while A and C confirmed a write, and A's disk may be from before it.
 Nothing on A or B tells that from the harmless case, so going on could lose the write.
 
 | Way out | Why not |
@@ -90,6 +90,12 @@ Nothing on A or B tells that from the harmless case, so going on could lose the 
 | B vouches, since it led or followed A closely | It can't know what the other two did in their last moment |
 | Drop C within seconds | Each restart or short partition would change the members, and a store's change copies data |
 | Shrink three stores to two, like the voters | It would be safe, and would bound the window where there is no fourth. Not built: each return would be a change of the list |
+
+No protocol can go on both when A crashes beside B, and when C returns beside A while B is away. The second lets A and C confirm a write that B never hears of. Let C then be lost, and A crash back to its earlier disk.
+A and B now hold exactly what they hold in the first case, so going on there loses the write. A witness such as the store would tell the two apart only if it shared no machine with A and C.
+
+So each moment must favour one of the two. At first it is the majority, since most absences are short. After `replace_after_seconds` a crash of either survivor is far likelier than C's returning with its memory intact just after B is lost for good.
+That is why three voters with no spare go on shrinking to two. `HealingTest` has that scenario again, and demands that nothing else changes.
 
 ## When not to act
 

@@ -47,6 +47,20 @@ The model has no changes of voters, no eras and no group of five. Those rest on 
 
 Its run is in the map too, and here the test is simple, since a store node passes a barrier before it takes writes. A node with proof still waits for the peers that answer, so that `ready` means in a rolling restart what it meant before.
 
+## A planned reboot
+
+A node that is told to stop knows its last promise. That may go anywhere, provided that only one later process can use it.
+
+| | |
+|---|---|
+| A mark of a clean stop on the disk | It comes back with every snapshot that was taken while the node was down |
+| A copy of the pledge at a peer, beside its own | The node may resume by its own with the third voter, and then come back old and use the copy |
+| **A voter moves its pledge to one peer** | Chosen. The peer hands it to one process only. The receipt counts only after the peer has confirmed and the local pledge is gone, so a lost answer leaves things as they were |
+| **A store node swaps its run in the map for a ticket** | Chosen. The saved ledger names only the ticket. The next process swaps a run back before it confirms anything, which also fences a ticket that lands late |
+
+A moved pledge is one that travelled with its volume, which the model covers by argument only; it was not extended. The price is that the voter now needs that peer, and not just any. So it moves its pledge only when it has been indispensable for 10 s, which also leaves `almanac down` as it was.
+A store node passes a barrier anyway, so it always leaves a ticket, if the pointer service answers within a second.
+
 ## Runs
 
 Thirteen processes in three zones shared four cores, at 50 edits a second. One zone was killed, and then a process in another was killed and started. One run each, with nobody acting.

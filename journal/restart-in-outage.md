@@ -47,6 +47,14 @@ A process that dies sooner than that leaves only its dormant copies.
 The first version kept only copies that were at their pointers, and passed the simulation. Under the checker only the quiet tables answered: a busy table's last commit lands just before the store goes,
 and no copy can fetch it. Such a copy is now kept as it stands. The watermark notes that it stood there, and the note is struck before the copy changes, so an old disk can't bring back an earlier state.
 
+## The first forms of the tests
+
+The restart 2 s into the store's outage passes again, since the `Reserve` now writes at its first look. Two first forms can't pass, and stay as tests of the safe outcome.
+
+- **Both services down.** An answer there is the wrong answer of [a stale mark](#stale-marks), since every node holds the same in both stories. Asking *all* committers and builders would tell them apart, if each reboot first waited for one of those.
+  That trades a triple fault for a double one. The test demands 503, and the right version once either service is back.
+- **A kill at the very moment that the store dies.** A busy table's last edits were then only on the heap and in the store.
+
 ## Do the tests notice?
 
 43 lines of healing were broken one at a time: proofs of all three roles, slow nodes, shedding and the reconciler. The tests of each line's own subject noticed 32. They now notice 41.

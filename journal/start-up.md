@@ -81,3 +81,32 @@ After 110 s they were down to 0.3, and the outage brought them back to 1.5, prob
 
 They cost 8 and 10% of the peak on one table: 32,300 and 27,700 edits a second, beside 35,100 and 30,800. So they are on only with fewer than two cores to a node.
 On eight cores at 1,500 edits a second, edits still waited 6 s. Without the options, those cores didn't carry that load before the outage.
+
+## Profiles from an earlier run
+
+JDK 25.0.3 can end a recording in a running process, so a node could keep its own profiles. [`profiles.py`](../experiments/start-up/profiles.py) recorded one blackout of 100,000 tables with two committers, and then played one round of each variant on that cluster:
+32 cores of an EPYC, at 3c75cedf. No answer was wrong.
+
+| | A committer is ready, s | All are, s | Outside the guards for, s |
+|---|---|---|---|
+| No archive, as in a node's first ten minutes; twice | 9.6, 8.7 | 16.1, 17.9 | Over 16, with the last round's backlog; 15 |
+| A cache of classes alone | 7.9 | 14.2 | 8 |
+| With profiles | 8.6 | 15.5 | 9 |
+| And `AOTCompileEagerly` | 8.9 | 15.8 | 7 |
+| Profiles, and no uncommon traps | 9.3 | 17.4 | 8 |
+| The middle three, with less inlining on every node | 7.5, 7.2, 7.3 | 14.3, 14.3, 14.9 | 4, 5, 3 |
+
+**Only store, build and serving nodes had caches.** Ending a recording took 4.5 to 5.2 s, and the next kill cut the pointer's and the committer's short. So those started with no archive at all, and profiles for them are untested here.
+They gained nothing on the others, and ending a recording under load costs seconds, so they were not built in.
+
+Less inlining halves the time outside the guards, and alone meets that target. It stays off where cores are ample, since it costs a tenth of the peak every day, and its cost to lookups and indexes wasn't timed.
+
+| Stage, s | With classes | Its limit |
+|---|---|---|
+| The node listens | 2.6 to 3.4 | One thread initializes 5,000 classes: about 1.2 with an archive (reasoned) |
+| The pointer service resumes, and a committer has the map | 4.5 | About 1: each voter reads its map and log twice, writes them once and applies the log twice, where once would do |
+| The copies load | 6.6 | Not worked out. The cluster was minutes old, so few copies had [reached the shelf](dormant-copies.md) |
+| The backlog drains | 8 | 57,000 edits at 27,000 less 4,000 a second: 2.5 |
+
+One voter with 200,000 records and no archive took 5.4 to 7.5 s to let edits through, on four busy cores. In one such start the launcher took 1.0, wiring 2.1, the log 2.0, Ratis 0.6, and the election and applying 0.6.
+[Loading the last run's classes on spare cores](../experiments/start-up/preloader.patch) gave 6.1 to 6.6, three runs each, and was dropped. So before a node has its archive, the 5 s are still missed.

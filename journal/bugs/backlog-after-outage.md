@@ -28,6 +28,8 @@ Another model then counted the requests, at 600 edits a second and a load of abo
 A control had no outage, and only held that period's edits back in the caller. At a load of about 340 it was 30 s behind before that period, and stayed so. So such waits need no outage, and resent edits don't multiply: the machine lacked the cores.
 Each was run once. Neither was run at a load near 25, where the script begins to fail.
 
+A later trace found [two more loops](../outages.md#the-backlog-after-an-outage).
+
 ## Cost
 
 One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms.
