@@ -56,7 +56,7 @@ public record FileReads(String self, Scheduler scheduler, Copies copies) {
         if (copy == null || !(copy.state() instanceof CopyState.Loaded loaded) || loaded.base().version < baseVersion) {
             throw ErrorCode.UNAVAILABLE.because("The copy on " + self + " doesn't have that file now.");
         }
-        return scheduler.yielding(() -> read(copy, loaded, file -> read.apply(file, loaded.base().version)));
+        return read(copy, loaded, file -> read.apply(file, loaded.base().version));
     }
 
     private <T> T read(Copy copy, CopyState.Loaded loaded, Function<TableView, T> read) {

@@ -65,11 +65,6 @@ public interface Scheduler {
         return work.get();
     }
 
-    /** Runs long work beside lookups. What it and its tasks {@link #compute} gives way to the node's other threads. Tasks only. */
-    default <T> T yielding(Supplier<T> work) {
-        return work.get();
-    }
-
     default void sleep(long millis) {
         await(timer(millis));
     }

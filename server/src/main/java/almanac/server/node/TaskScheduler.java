@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.port.Scheduler;
 import almanac.engine.port.Troubles;
-import almanac.server.disk.Threads;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -36,13 +35,10 @@ public final class TaskScheduler implements Scheduler {
     /** The nanoseconds that the current task's work has left of that. */
     private static final ScopedValue<AtomicLong> FAVOUR = ScopedValue.newInstance();
 
-    private static final ScopedValue<Boolean> YIELDS = ScopedValue.newInstance();
-
     private final ReentrantLock turn = new ReentrantLock();
     private final ScheduledThreadPoolExecutor timers;
     private final ExecutorService workers;
     private final ExecutorService favouredWorkers;
-    private final ExecutorService yieldingWorkers;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
 
     private final Troubles troubles = new Troubles(this::monotonicMillis);
@@ -56,14 +52,12 @@ public final class TaskScheduler implements Scheduler {
                 1, Thread.ofPlatform().daemon().name("timers").factory());
         timers.setRemoveOnCancelPolicy(true);
         workers = Executors.newFixedThreadPool(workerThreads, threads);
-        yieldingWorkers = Executors.newFixedThreadPool(workerThreads, Threads.yielding("compute-bulk"));
         favouredWorkers = Executors.newFixedThreadPool(
                 workerThreads, Thread.ofPlatform().daemon().name("favoured-", 1).factory());
     }
 
     @Override
-    public <T> CompletableFuture<T> spawn(Supplier<T> work) {
-        Supplier<T> task = YIELDS.isBound() ? () -> yielding(work) : work;
+    public <T> CompletableFuture<T> spawn(Supplier<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         AtomicLong favour = favour();
         Thread.startVirtualThread(() -> {
@@ -103,7 +97,7 @@ public final class TaskScheduler implements Scheduler {
     public <T> CompletableFuture<T> compute(Supplier<T> work) {
         AtomicLong favour = favour();
         if (favour == null) {
-            return CompletableFuture.supplyAsync(work, YIELDS.isBound() ? yieldingWorkers : workers);
+            return CompletableFuture.supplyAsync(work, workers);
         }
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -120,11 +114,6 @@ public final class TaskScheduler implements Scheduler {
     @Override
     public <T> T favouring(Supplier<T> work) {
         return ScopedValue.where(FAVOUR, new AtomicLong(FAVOUR_NANOS)).call(work::get);
-    }
-
-    @Override
-    public <T> T yielding(Supplier<T> work) {
-        return ScopedValue.where(YIELDS, true).call(work::get);
     }
 
     /** Null unless the current task is favoured still. */
