@@ -36,6 +36,9 @@ public final class HeadStart implements AutoCloseable {
     /** A slow file practises again, on the edits that race it, whenever it has taken this and twice as long. */
     private static final long PRACTICE_PAUSE_MILLIS = 10_000;
 
+    /** More are read ahead only for a slow file. Beside a quick one that gains no time, and holds lookups up: see journal/aged-tables.md. */
+    private static final long HARMLESS_EDIT_BYTES = 32 << 20;
+
     private final Node node;
     private final Upload upload;
     private final Staging staging;
@@ -60,16 +63,18 @@ public final class HeadStart implements AutoCloseable {
     /** Another chunk of the file has come, which makes so many rows. */
     public void carryOn(boolean isComparing, long rows) {
         if (node.nowMillis() >= nextPracticeMillis) {
-            practise(node.table(upload.table()));
+            Table table = node.table(upload.table());
+            practise(table);
+            if (!isComparing) {
+                readAheadOnce(table);
+            }
         }
         boolean isLarge = rows >= node.sizes().keyedBytes() / KEYED_BYTES_PER_ROW;
         if (!mayBegin || !(isComparing || isLarge)) {
             return;
         }
         Table table = node.table(upload.table());
-        boolean areMany = Run.bytes(table.snapshot().edits())
-                > (long) FEW_SLICES * node.sizes().sliceBytes();
-        boolean rehearses = areMany && isComparing;
+        boolean rehearses = isComparing && hasManyEdits(table);
         if (!rehearses && !isLarge) {
             return;
         }
@@ -80,10 +85,21 @@ public final class HeadStart implements AutoCloseable {
             return;
         }
         practise(table);
-        if (areMany) {
+        if (Run.bytes(table.snapshot().edits()) <= HARMLESS_EDIT_BYTES) {
+            readAheadOnce(table);
+        }
+    }
+
+    private void readAheadOnce(Table table) {
+        if (readAhead == null && hasManyEdits(table)) {
             readAhead = new ReadAhead(node, upload.table(), table);
             readAhead.start(nothing(table));
         }
+    }
+
+    private boolean hasManyEdits(Table table) {
+        return Run.bytes(table.snapshot().edits())
+                > (long) FEW_SLICES * node.sizes().sliceBytes();
     }
 
     private ObjectWriter writer() {
