@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patches the checkout so that trace.py's WITHOUT can turn these off for single replaces: bulk, yielding, ahead."""
+"""Patches a checkout of 6a41e30b so that trace.py's WITHOUT can turn these off for single replaces: bulk, yielding, ahead."""
 import glob
 
 

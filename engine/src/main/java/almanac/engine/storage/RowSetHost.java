@@ -14,7 +14,6 @@ import almanac.format.cells.Keys;
 import almanac.format.cells.Rows;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Slice;
-import almanac.format.rows.BulkSearch;
 import almanac.format.rows.DuplicateList;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.NumberedRows;
@@ -39,8 +38,6 @@ public final class RowSetHost {
 
     /** Up to here the lookup costs less than handing it to another thread. */
     static final int FEW_KEYS = 64;
-
-    private static final int MANY_KEYS = 1024;
 
     /** {@code opening} is null if the node should answer only from what it has open. */
     public record Subject(
@@ -218,10 +215,6 @@ public final class RowSetHost {
 
     /** The reply to a {@link Find}. Any thread. */
     public static Rows find(IndexedRows rows, long seed, Keys keys, int replyBytes) {
-        Rows all = keys.count() < MANY_KEYS ? null : BulkSearch.find(rows, keys, replyBytes);
-        if (all != null) {
-            return all;
-        }
         Schema unread = new Schema(List.of(""), 0);
         return new TableView(0, unread, new KeyHash(seed), List.of(), rows).lookupFirst(keys, replyBytes);
     }

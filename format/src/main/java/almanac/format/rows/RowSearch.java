@@ -56,30 +56,11 @@ public final class RowSearch {
     public void expect(long[] hashes, int from, int to) {
         loadLines(hashes, from, to);
         for (int key = 0; key < to - from; key++) {
-            expectAt(key, candidate(hashes[from + key], 0));
+            long position = candidate(hashes[from + key], 0);
+            frames[key] = position == NONE ? NONE : rows.frameOf(position);
+            offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
         }
         loadRows(to - from);
-    }
-
-    /** Gives some hashes the position of the first row that may be theirs, or -1. */
-    void firstCandidates(long[] hashes, int from, int to, long[] positions) {
-        loadLines(hashes, from, to);
-        for (int key = from; key < to; key++) {
-            positions[key] = candidate(hashes[key], 0);
-        }
-    }
-
-    /** As {@link #expect}, for the {@link #firstCandidates} at some of these places. */
-    void expectAt(long[] positions, int[] places, int from, int to) {
-        for (int key = 0; key < to - from; key++) {
-            expectAt(key, positions[places[from + key]]);
-        }
-        loadRows(to - from);
-    }
-
-    private void expectAt(int key, long position) {
-        frames[key] = position == NONE ? NONE : rows.frameOf(position);
-        offsets[key] = position == NONE ? 0 : rows.offsetOf(position, frames[key]);
     }
 
     /** As {@link #find}, for the expected key with that number. */

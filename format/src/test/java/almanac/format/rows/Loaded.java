@@ -75,14 +75,7 @@ public final class Loaded {
 
     /** Null for a key that is absent. */
     List<List<String>> lookUp(List<String> keys) {
-        Keys asked = Keys.of(keys.size(), key -> keys.get(key).getBytes(ISO_8859_1));
-        List<List<String>> found = rowsOf(keys, view().lookup(asked, Integer.MAX_VALUE));
-        assertThat(rowsOf(keys, BulkSearch.find(rows, asked, Integer.MAX_VALUE)))
-                .isEqualTo(found);
-        return found;
-    }
-
-    private static List<List<String>> rowsOf(List<String> keys, Rows found) {
+        Rows found = view().lookup(Keys.of(keys.size(), key -> keys.get(key).getBytes(ISO_8859_1)), Integer.MAX_VALUE);
         return IntStream.range(0, keys.size())
                 .mapToObj(key ->
                         found.found(key) ? AnyRows.row(keys.get(key).getBytes(ISO_8859_1), found.stored(key)) : null)
