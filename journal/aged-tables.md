@@ -101,11 +101,58 @@ Lookups had a p99 of 200 ms in the worst window of that run. It was not traced, 
 
 By the profile, reading ahead should have been half of the 47 CPU s, and it was 17. So it had probably not ended by the last byte, or had run out of room. Nothing counts that yet.
 
+## The trace
+
+A model ran `experiments/histories/trace.py` on 32 cores, with 300M rows and 26M edits, and plain replaces on the same machine. Latencies here are each second's p99.
+
+| Run | Plain, s | Aged, s | Lookups in the worst second of each, ms |
+|---|---|---|---|
+| e1756b99, a quiet host, the aged table first | 7.1, 5.8, 5.4 | 15.5, 11.2, 10.5 | 180, 40, 51. Plain: 7, 4, 4 |
+| 6a41e30b, a host that took up to two cores, the plain table first | 8.2, 7.5, 6.8 | 14.7, 18.5 | 75, 9. Plain: 8 in the worst 10 s |
+| The same cluster, without sorted reads | | 11.8 | 107 |
+| Without niced threads | | 11.1 | 17 |
+| **Without reading ahead** | | 11.2 | 8 |
+
+In the replace of 18.5 s the file took 14.4 s to arrive while half the cores idled. The disk is the likely cause, and was not traced.
+
+Lookups of all tables were slow, and mostly while the file arrived. Two things met there:
+
+- **Pauses.** Reading ahead grew each holder's heap from 1.8 GB to about 3, with a collection in most seconds. Their safepoints took 5 to 74 ms on the crowded cores. A plain replace had none of 5 ms.
+- **Fresh memory.** In the first run, fetching the row files took 23, 19 and 9 s in the kernel, where a plain replace took 4.5. The aged table ran first on that machine, so that part is not its own.
+
+The reading had ended by the last byte, against the guess above. But it only moved 15 CPU s to where the sender needed the cores: the file came 1.3 to 2.2 s later, and the round was 1.6 s shorter.
+**So more than 32 MiB of edits are now read ahead only once the file has taken 10 s.** Each variant ran once, and the final code, which has none of the three, was not timed at this size.
+
+| Stage | One thread of a busy Xeon, ns an edit | For 26M, CPU s | In the job, CPU s |
+|---|---|---|---|
+| The walk | 95 | 2.5 | 15, with the notes and the next row |
+| The previous row | 290 to 360 | 8.5 | |
+| The new row | 290 to 360 | 8.5 | 31, with the next row and the new notes |
+| The rule | 220 | 5.7 | |
+
+The load leaves the job about 14 cores, so even the 25 CPU s of the single thread take 1.8 s, where the target allows 1.4. **It is missed, at 1.5 to 1.9 times.** Meeting it needs counts that aren't exact, or that come after the commit.
+
+| Tried | Finding |
+|---|---|
+| Ask the index for a slice's keys, and read the rows in their stored order (0f14915a) | 370 to 450 ns a key, against 350 to 410. In the job 30 to 34 CPU s after the last byte with it, and 32 without. Dropped |
+| No index: hash all rows of a stripe, and sift them by the edited keys (`stripe-scan.patch`, on b39a30cf) | I had reckoned 200 ns a key. It took 400 to 470, and over 800 where keys are stored as text. Dropped |
+| Niced threads for a holder's rounds and comparisons (cd516077) | No gain, and the longest pauses came with them. A safepoint must wait for such a thread to get a core. Dropped |
+| Compare two values' last bytes first | Within the noise. Kept, as one line |
+
+`Holder.java` gives the single thread's figures.
+
+## Counting rows
+
+Those who asked `GET T` during a count each counted their own, older version afterwards, and every merged run was counted anew. They now share one count of the newest version, which starts at the newest layer that is known.
+With six clients asking, and batches of 2,000 edits going to 2M rows on four busy cores, the median fell from 70 to 38 ms and the p99 from 570 to 320, in one run each. All 2,239 counts were right.
+The waits of several seconds, seen on starved nodes, did not appear in either run.
+
 ## A slow file
 
 A file that takes minutes practises again whenever its time has doubled, since the edits that race it weren't there for the first practice. With 20M rows over 600 s, 180,000 edits of 90,744 keys and three copies,
 all on three cores that were also running tests, it was live 2.5 s after its last byte: 1.6 s for the index, 0.4 for the round and 0.1 for the commit. The round's roofline is 0.04 CPU s.
-It was not timed at 300M rows, where a warm index takes 0.9 to 1.2 s.
+It was not timed at 300M rows, where a warm index takes 0.8 to 1.0 s, and a commit with its rounds 0.1 to 0.3. With 10M rows over 30 s and 42,000 edited keys on four busy cores, it was live after 1.7 s:
+0.6 for the index, 0.5 and 0.2 for two rounds, and 0.1 for the commit. Nothing more was tried for this case.
 
 ## A starved run
 

@@ -108,9 +108,47 @@ I had changed the checkout, so two killed builders spent three minutes building 
 
 The holder took 310 to 320 ns for a shuffled row. Before the second round it took 440, on a busier machine.
 
+## The third round
+
+Three nights at 300M rows under the load, each after three plain replaces on the same machine.
+
+| | Plain, s | Nights, s | After the last byte, s | The holders' CPU s on night 3 |
+|---|---|---|---|---|
+| e1756b99, a quiet host | 7.1, 5.8, 5.4 | 8.7, 6.8, 6.4 | 1.80, 1.31, 0.93 | 22, and 2.8 after it |
+| 6a41e30b. The host took one or two cores from the plain ones, and two or three from the nights | 8.2, 7.5, 6.8 | 9.8, 9.0, 7.7 | 1.72, 1.23, 0.89 | 25, and 0.7 |
+
+**Both targets are missed, and the ratio stayed at 1.2.** The second run had niced threads, which were [dropped](aged-tables.md#the-trace).
+
+| Change | Gain alone |
+|---|---|
+| Earlier nights' keys are listed in batches, and those that are gone are written beside the new rows | That stage fell from 0.3 s to 0.02 |
+| Making the run is practised while the file arrives | None seen. That stage took 0.59, 0.59 and 0.29 s before, and 0.58, 0.71 and 0.45 after, with the keys that are gone beside it |
+| A hidden row's bits take one pass over the index, and their words are loaded together | 375 to 270 ns a key |
+| A part isn't copied at the holder, its stripes' first rows are searched together, and its bitmap is built from runs | Not timed apart. With the bits, night 9 fell from 138 to 113 ns a row on one thread, and night 1 stayed at 11 |
+| The holders do a small round too, if the file has large differences | 0.22 s became 0.06, on four busy cores. At 300M rows it was 0.05 before |
+
+| Stage, night 3 | Roofline | Taken | What bounds it |
+|---|---|---|---|
+| The file arrives | That of a whole one, 4.4 s | 5.4 s | The cores. The holders take 22 CPU s, where storing and fetching a whole file take 13 |
+| Of that, the equal rows | 11 ns a row alone, or 3.3 CPU s | 11 CPU s, as on night 1 | Cores that share their units and caches |
+| Of that, the 6M rows of earlier nights | 1.3 µs each alone, or 8 CPU s | 11 CPU s | About ten cache misses each |
+| The last chunks and the bitmaps | 0.03 s | 0.11 s | One thread |
+| The run | 0.15 s | 0.29 to 0.45 s | 2.2 CPU s, packing and syncs |
+| The rounds and the commit | 0.1 s | 0.15 s | Syncs |
+
+Keeping the differences' rows on the heap, in the order of the file, would by my sums save a quarter of an earlier row's cost, for 32 MB a night on each holder. It was not built, since heap is what delays lookups.
+
+Two defaults bound the bad cases instead, for files of over 8 million rows of under 64 bytes:
+
+- **They are folded sooner,** at 9% of the benchmark's rows in place of 16%. Each night adds 5 CPU s to all later ones. The price is that the file is written nearly twice as often. No whole cycle was timed.
+- **One in another order is stored whole,** which the numbers of the sample's rows tell. It then takes a plain replace's path, and was not timed beside one. The price is its bytes, and the counts of changes in its reply.
+
+**Wrong guess:** that this suits every shuffled file. An unchanged one must still be found to be a repeat, and doing that after the last byte took 15 to 22 s for 20M rows on four busy cores. So a file is stored whole only if a sample of 4,096 rows has a change.
+
 ## Left
 
-- A holder needs about 2 µs on a busy core for each row that an earlier difference has, so each night of 1% adds about 5 CPU s at 300M rows. Late in a fold's cycle a comparison will cost more than a whole file. Only three nights were timed.
-- A shuffled row costs a holder a lookup, which is more than indexing it. Such a file can't be as fast as a whole one on the same cores.
-- A merge can hide a file's `duplicate_key`. A repeated row leaves only its number, so its cells are those that its key had at some moment of the upload. If a merge names that key meanwhile, the builder can't tell whether another row of it differs.
-  Telling would need every version of such keys, or their rows kept by whichever builder took the part. `DifferencesTest` has it as a known bug.
+- The last night before a fold costs the holders about 50 CPU s at 300M rows, by these figures, so it is well slower than a whole file.
+- A shuffled file with hardly any change, or one that is in order only at first, still costs a holder a lookup for each row.
+- Nights in shards were not timed again at full size.
+- A repeated row leaves only its number, so its cells are those that its key had at some moment of the upload. Another row of that key is now set against the key's row in each file since the base, for 100 such keys.
+  A merge that changes the row from one of the two to the other still hides the `duplicate_key`. `DifferencesTest` has that as a known bug.
