@@ -30,11 +30,14 @@ final class Glimpses {
     /** A glimpse is worth it if the rest is at least so many times as much. */
     private static final int GAIN = 4;
 
-    /** Each takes a mapping for every file of its set. */
-    private static final int AT_ONCE = 8;
+    /** More would starve the opening of the rest. Each also takes a mapping for every file of its set. */
+    private static final int AT_ONCE = 2;
 
-    /** No edit waits longer than this, for its turn here or for its batch. */
-    private static final long PATIENCE_MILLIS = 3000;
+    /** Past this, more come than can have one. A longer line would make each of those late too. */
+    private static final long PATIENCE_MILLIS = 500;
+
+    /** An edit's batch reads its rows again within this time. */
+    private static final long KEPT_MILLIS = 3000;
 
     private record Asked(long set, Key key) {}
 
@@ -101,7 +104,7 @@ final class Glimpses {
         if (seenBytes < RowSetHost.REPLY_BYTES && seen.putIfAbsent(asked, row) == null) {
             seenBytes += bytes;
             scheduler.start("forget a glimpse", () -> {
-                scheduler.sleep(PATIENCE_MILLIS);
+                scheduler.sleep(KEPT_MILLIS);
                 seen.remove(asked);
                 seenBytes -= bytes;
             });

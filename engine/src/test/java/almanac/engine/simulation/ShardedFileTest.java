@@ -21,9 +21,11 @@ import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -128,12 +130,7 @@ class ShardedFileTest {
     @Test
     void withEveryHolderLostManyPatchesGoOnBeforeTheRestIsOpen() {
         Scene.nightly(scene -> {
-            createInShards(scene, 4, 3);
-            scene.replace("", file(1000, "first"));
-            scene.cluster.with(Role.SERVE).forEach(Machine::crash);
-            scene.outside.sleep(3000);
-            String index = "index/" + Ids.text(fileOf(scene).rowSet().id());
-            scene.cluster.with(Role.BUILD).forEach(machine -> machine.disk.isStuck = name -> name.startsWith(index));
+            loseEveryHolderAndStallTheOpening(scene);
 
             List<CompletableFuture<Long>> patches = IntStream.range(0, 40)
                     .mapToObj(row -> scene.start(scene.edit(TABLE, Edit.Op.PATCH, "k" + row, "a=patched")))
@@ -142,6 +139,20 @@ class ShardedFileTest {
             assertThat(patches)
                     .allSatisfy(patch -> assertThat(scene.outside.await(patch)).isPositive());
             assertRefused(ErrorCode.ROW_NOT_FOUND, () -> scene.patch("absent", "a=patched"));
+        });
+    }
+
+    @Test
+    @KnownBug("reads-15")
+    void withEveryHolderLostPatchesAllOverTheTableGoOnBeforeItIsOpen() {
+        Scene.nightly(scene -> {
+            loseEveryHolderAndStallTheOpening(scene);
+            List<Batch.Step> patches = IntStream.range(0, 500)
+                    .mapToObj(row -> new Batch.Step(Edit.of(Edit.Op.PATCH, "k" + row, Map.of("a", "patched")), null))
+                    .toList();
+
+            assertThat(scene.send(scene.auditor.ask(scene.ledger, new Batch(patches))))
+                    .isPositive();
         });
     }
 
@@ -265,6 +276,15 @@ class ShardedFileTest {
                                 .mapToObj(row -> "k" + row + ","
                                         + (night > 0 && row / 10 == 50 + night ? "night" + night : "as-ever")))
                 .toArray(String[]::new);
+    }
+
+    private static void loseEveryHolderAndStallTheOpening(Scene scene) {
+        createInShards(scene, 4, 3);
+        scene.replace("", file(1000, "first"));
+        scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+        scene.outside.sleep(3000);
+        String index = "index/" + Ids.text(fileOf(scene).rowSet().id());
+        scene.cluster.with(Role.BUILD).forEach(machine -> machine.disk.isStuck = name -> name.startsWith(index));
     }
 
     private static long indexFilesOnBuilders(Scene scene) {
