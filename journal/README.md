@@ -55,6 +55,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A digest of pieces](digest.md)
 - [From the socket to the parser, in each format](intake.md)
 - [One gzip member on many cores](gzip.md)
+- [One zstd frame on many cores](zstd.md)
 - [Parsing and packing in fewer instructions, and each format by each way](parsing-and-packing.md)
 - [The storm: one swap for a small upload, and heaps that are touched first](small-uploads.md)
 - [S3 under the load](s3.md)

@@ -110,5 +110,4 @@ So there three styles are level, and host names are slower. They were each clust
 
 ## Left
 
-- A zstd file is unzipped by one thread, at 0.5 to 0.65 GB/s here. `zstd` writes one frame, whose blocks depend on each other. Several frames could go side by side, and don't yet.
 - Keys of several columns, of any case or of ranges are read a row at a time, as are cells with line breaks.

@@ -104,7 +104,55 @@ For 300M rows of digits, unless it says otherwise. The job's rows are from [its 
 | 2.5 times RocksDB | 100M rows | **4.9 s** at first, then 1.9 | 0.7 for the socket | Cold code, as above |
 | 1.7 times 0.2.0 | Other styles | **1.3** to 1.9 | | Finding symbols is a third of packing text |
 
-## Left
+## The second round
 
-- One zstd frame is unzipped by one thread, at 2.3 s a GB of digits on the small machine. Its blocks depend on each other, and `zstd` writes one frame.
-- JSON Lines and Parquet go in one request. The JDK's client sends that on one thread, at 1.0 s a GB there.
+`ways.py` made new tables from 4 GB of text, with three copies, no load, and all files on a RAM disk. The figures are seconds until acknowledged, from single large runs.
+"Before" (8f9d0e94) and 0.2.0 shared one machine, and "after" had another. An upload that meets cold code and fresh memory takes 1 to 3 s longer, so where a case ran twice, both are given.
+
+| Digits | curl: 0.2.0 | Before | After | The command: before | After | The Java client: before | After |
+|---|---|---|---|---|---|---|---|
+| CSV | 6.0 | 5.1, 4.0 | 4.2 | 5.6, 4.6; 0.2.0 took 11.3 | 4.8 | 3.5, 3.2 | 6.0, 3.0 |
+| gzip | | 3.2 | | 11.8 | 5.1 | 3.0 | |
+| zstd | 13.7 | 14.4 | 7.6, 6.7 | 13.5 | 8.6 | | |
+| Parquet | 19.3 | 6.8, 5.2 | 6.5, 4.1 | 6.4 | 7.3 | 5.1 | |
+| JSON Lines | 7.0 | 3.6, 3.2 | 3.6 | 5.6 | 5.9 | 4.5 | |
+
+The command's Parquet and JSON Lines got no faster, though it took less CPU. That was not traced.
+
+| CSV by curl, one release after the other | Now | 0.2.0 | Times as fast | CPU of builder, store and copies, s | 0.2.0 |
+|---|---|---|---|---|---|
+| Host names, as the first large upload | 4.9; later 3.5 | 5.6 | 1.1 | 81; later 47 | 109 |
+| UUID keys | 3.9 | 5.1 | 1.3 | 44 | 77 |
+| Free text | 3.6 | 4.5 | 1.2 | 46 | 78 |
+| 50 columns | 4.0 | 6.4 | 1.6 | 44 | 87 |
+| Events, not tuned on | 3.2 | 4.0 | 1.3 | 33 | 66 |
+| People, not tuned on | 3.1 | 4.2 | 1.4 | 38 | 69 |
+
+curl's one thread takes 2.5 to 3.3 s of CPU for each of these, which is about all that 1.7 times would allow. **So by curl the target is missed.** The first run's figures for these files were lost to a time limit.
+
+Under the load and with the benchmark's sender, `styles` had 57M host names live in 4.39 s, against 7.06: **1.61 times**. Both kept the guards, and the three copies took 6.1 GB against 15.5.
+
+| Change | Before | After | Measured |
+|---|---|---|---|
+| The command keeps unzipped parts in buffers that it uses again. Each collection had copied them | Pauses of 3.0 s for 1.35 GB | 0.65 | Small |
+| It knows a file again by two CRCs, not XXH3 | 12.0 CPU s for the whole command, on 2 GB of Parquet | 6.0 | Large |
+| [Parquet by columns](parquet.md#a-column-at-a-time) | 36 to 40 CPU s of the parsing threads | 28 | Large |
+| [zstd on many cores](zstd.md) | 14.4 s | 6.7 | Large |
+| Text is unpacked eight codes at a time: indexing host names | 127 and 152 ns a row | 104 and 118 | Small, side by side |
+| The same: a key in a batch of lookups, of host names and of free text | 458 to 541 ns; 799 to 839 | 424 to 485; 623 to 752 | The same. Single lookups showed no gain |
+| picocli's jar comes first. Its classes are too old for the archive, so each jar before it was opened | 0.46 s for 1,000 rows | 0.44 | Small, medians of nine, without the script |
+
+| Gained nothing, or went | Finding |
+|---|---|
+| For the command's start: no verifier, only the first compiler, later compiling, no huge pages | All within the noise. picocli's reading of the options takes a third, and the rest is flat |
+| Threads that wait for a file's first codec learn some of its columns | Cold, that takes 0.25 s for digits and 0.63 for 50 columns, under one lock. It was taken back untimed, since the format module may block no thread |
+
+| Way | Its longest serial stage, s a GB | Bare | What is left |
+|---|---|---|---|
+| curl, any plain text | curl itself, 0.7 | 0.25 for a socket | Nothing of ours. The Java client's parts avoid it |
+| The command, CSV | Cutting, 0.19 | | It ends 1.4 to 1.8 s after a warm Java client. Its start and cold code are the suspects |
+| The command, gzip | Cutting and copying, under 1 | | It sends the text, so that it can carry on after an interruption |
+| zstd | Copying matches, 1.0 | 0.77 alone | [Two designs](zstd.md) |
+| Parquet | Writing the file to the disk, 0.5 to 1.8, before any row is read | | Its directory is at its end. Then 190 ns a row on 14 threads, where CSV takes 70 |
+| JSON Lines from Java | The JDK's one sending thread, about 1.0 | 0.25 | Parts would need the columns to be fixed first. Not built |
+| Host names | The index and the commit, 1.0 s in all | 0.35 | Each key is unpacked to be hashed, so a row costs four times what one of digits does |
