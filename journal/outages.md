@@ -34,7 +34,7 @@ Each ran for 30 ms at a time, at 20 edits a second. Several guards made that wor
 
 | Stopped for about | Longest time without an edit, and new terms: before | After | Later, with Ratis on plain sockets and slower cores |
 |---|---|---|---|
-| 0.5 s | 16.5 s, until the fault's end; 2 | 2 s; 0 | 12 s; 2 |
+| 0.5 s | 16.5 s, until the fault's end; 2 | 2 s; 0 | 12 s; 2. In a second run, 2 s; 0 |
 | 1 s | All 30 s; 5 | 2 s; 0 | 9 s; 0 |
 
 I didn't trace the last column. Its two terms may have come from timers that were drawn before the pauses began.
