@@ -80,7 +80,9 @@ The same model judged these, by reading. Tests that only gained cases are left o
 | `DifferencesTest.mergeOfAKeyDoesNotHideItsDifferingRows` | Stricter. It was an expected failure, which has moved to a narrower case |
 | `DormantCopiesTest`, `StrandedNodesTest.whatWasKept…` | Changed with the product: a copy leaves the shelf when it changes, and no longer when it wakes or an outage ends. The tests of purges and drops are untouched, and a search of real nodes' files found no purged value |
 | `StrandedNodesTest.everyCopyRestarts…` | Stricter: the restart comes after 2 s again |
-| `PointerServiceTest`, `SyncedAppendsTest`, `PointerChangesTest` | As strict, on plain sockets. A refusal is now any closed connection, beside a call that must succeed |
-| `HeavyUseTest`, `Loaded`, `FakeDisk`, `LinkPaceTest`, `JsonLinesTest` | Stricter, by further assertions or inputs |
+| `PointerServiceTest`, `SyncedAppendsTest`, `PointerChangesTest` | As strict, on plain sockets. A refusal is now any closed connection, beside a call that must succeed. The last now fails a sender at two moments, one of which had shown a hang |
+| `HeavyUseTest`, `FakeDisk`, `LinkPaceTest`, `JsonLinesTest` | Stricter, by further assertions or inputs |
+| `ZstdStreamTest`, the bomb | New, and then changed with the product. Its piece is now one batch by the code's own constants, and no longer 1 MiB, so it would pass if those grew |
+| `LearnerTest`, `Loaded`, `ShardedFileTest` | The first two lost new assertions together with the code that they tested. The third only shares its set-up with a new expected failure |
 | `ValueTextsTest` | The same texts, read one step sooner. `ParquetTest` still follows them into rows |
 | `ShelfFileTest`, `SplitShelfTest`, `RowMatcherTest`, `ProgressWatchTest`, `PacedSendingTest`, `LedgerTest`, `LogFailureTest`, `LogRecoveryTest`, `ReadErrorsTest`, `LayersTest`, `Installation` | The same assertions, through new signatures or set-up |

@@ -33,3 +33,28 @@ One run broke `EXACT_CHANGES` without a wrong answer: the checker never read the
 The likely cause is that a copy counts rows for one request at a time, even for those that were given up, and four came each second on starved cores. That was not traced. Letting all who wait share one count would end it.
 
 The model of the third check was wrong once. Its edits sometimes agreed with a file in one cell, which then rightly settled.
+
+## A second check, after cf6b068b
+
+Another model that had written none of the product did this while Raft's transport, the readers, differences and the shelf were being changed. It found no loss and no wrong row. Its last runs were on 0a394f2f.
+
+| Finding | What was done |
+|---|---|
+| The checker could not see one node's replies go back, since `FORWARD` goes by the copy | `NODE_FORWARD`, which then passed 124,000 lookups |
+| By reading, a node whose own copy failed could forward to an older one | Mended in 803c1d1f |
+| `check-all` left its healing part out of the verdict | Mended |
+| The last file is no repeat if it changes the shards. The checker met that once shards changed each minute again | The promises and the checker now allow it. By reading, its first sending can then be restored, but not undone |
+
+| Check | Size |
+|---|---|
+| The checker | 21 runs, of which 19 passed, with 178 faults and steps. Each of the 13 parts of `check-all` ran by itself, most with fewer faults and a half to a sixth of the load, and some on three processes or with only the nightly table. The script has still not run whole. `stop_under_fault`, `backup_killed` and `backup_under_wrong_clock` were not reached, and `kill_in_fold` met no fold |
+| Random keys and cells as CSV, gzip, zstd, JSON Lines and Parquet, by HTTP and the command line, with differences, duplicates, edits and shards, against DuckDB | 146 files of up to 1.5 million rows. One more export was not compared, since DuckDB's parallel reader gave up on it |
+| Zstd of many makes, whole, cut and flipped, against `zstd -d` | 54 files |
+| A table against a model, with merges, undos, purges, shards, expiring edits, counts of rows, kills and pauses | 3 runs and 935,000 keys of lookups. Memory was scarce enough for cold copies in two |
+| A voter's or store node's disk from a planned stop comes back after later writes, beside a node that lacks them | 4 rounds. It waited each time, and none of 2,115 edits was lost |
+| Purges among dormant copies, as above | 1,800 tables, and no purged value found |
+
+Both failed runs were of `check-hosts` on four cores. In one, most requests timed out, so the changes expired unread and `EXACT_CHANGES` lacked the order of some edits. Three tables went nearly unchecked there.
+In the other, the script found no leader in the status while edits were committing. That status took about 25 s and wasn't kept, so starvation is only the likely cause. The script now asks three times, and keeps the answers.
+
+The first guess, that four cores could carry the checker beside a build, cost half an hour. `--slowdown` came of that.
