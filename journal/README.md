@@ -51,6 +51,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Midnight: short uploads pass long ones](midnight.md)
 - [One replace on the whole cluster, traced](whole-cluster.md)
 - [What still waited on the whole cluster](cluster-waits.md)
+- [The whole cluster beside its limits](cluster-limits.md)
 - [Reruns: one key and one outcome for all runs of a command](reruns.md)
 - [A digest of pieces](digest.md)
 - [From the socket to the parser, in each format](intake.md)

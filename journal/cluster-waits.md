@@ -1,6 +1,6 @@
 # What still waited on the whole cluster
 
-A model designed, wrote and measured this. It answers questions 6 to 9 of [the page before](whole-cluster.md#the-questions-for-separate-machines).
+A model designed, wrote and measured this. It answers questions 6 to 9 of [the page before](whole-cluster.md#the-questions-for-separate-machines). [The next](cluster-limits.md) has later figures.
 
 A build [logged every long wait of a task](../experiments/waits/README.md), with its stack. The uploader had a machine to itself, and another timed the replaced table.
 There were four sittings on virtual machines whose hosts withheld up to three cores from some. Latencies are of the worst 10 s.

@@ -18,8 +18,8 @@ A patch must read its row. The store has row files in the order of their upload 
 ## Fix
 
 Row files are now sorted into 256 stripes, so one key needs a 256th of them. A builder opens that stripe first, and the rest of what is lost afterwards: see [shards](../shards.md#with-every-holder-lost).
-More than eight such edits in three seconds still wait for the rest.
+More edits than a builder can open stripes for [still wait for the rest](../cluster-limits.md#patches-with-every-holder-lost).
 
 ## Tests
 
-`TimelyLookupsTest.patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost`, and `ShardedFileTest.withEveryHolderLostAPatchWaitsOnlyForItsOwnStripe`.
+`TimelyLookupsTest.patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost`, and `ShardedFileTest.withEveryHolderLostAPatchWaitsOnlyForItsOwnStripe` with its two neighbours. One of those is expected to fail.
