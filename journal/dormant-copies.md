@@ -119,7 +119,8 @@ The restarts above had most tables dormant. With all 50,000 awake it took 17.5 a
 | With a heap of 4 GB | 7.9, 7.0, 9.8 | 11.7 to 14.2 |
 | In turn with those: maps made at their full size, one lookup less for each table, and a cheaper key for placements | 6.6, 7.7, 8.1 | 12.1 to 14.8 |
 
-The last step is within the noise. Before it, listeners were already spared the first share's tables. Tables that keep changing still come from the store, at the old cost.
+The last step is within the noise. Before it, listeners were already spared the first share's tables. Tables that keep changing still come from the store, at the old cost: with 32,000 of them, in turn, 9.3, 9.0 and 7.4 s before, and 8.3, 7.7 and 7.8 now.
+So a blackout under the full load, which edits most tables, gains little. Its copies took 6.4 to 8.3 s to load, against 4.6 earlier on another host, and that difference wasn't traced.
 
 | Stage for 500,000 tables, from profiles | Seconds | Limit, by my estimate |
 |---|---|---|

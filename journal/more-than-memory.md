@@ -225,6 +225,9 @@ And lookups of over 1,024 keys waited for the disk on the few threads that compu
 | Small copies that were let go of waited a minute for the collector, and past their bound pushed out the next | Probably the 50 MB that spoilt one stall of four after the fixes above (130 ms) | They now ask for a collection |
 | Linux evicts the program too. In two minutes, `perf` saw an event loop wait for the disk once, for a page of Netty's library | | Private copies of the libraries' pages, about 30 MB. No such fault was seen in two runs of five minutes |
 
+A soak of the result ran for only eight minutes, since I ended it by mistake, and so lacks its final checks. At its four stalls the node held 233 to 242 MB, and the hot p99 was 22, 5.7, 4.5 and 3.3 ms on three busy cores.
+The first fell in a minute in which the echo below took up to 9 ms. The rise of the p99 in the hour's soak remains untraced.
+
 Locking those pages needs a privilege. Moving a copy over them, as for tables, would race with writers and hide their names from profilers. So the kernel is asked to act as if they were written.
 A class that is used for the first time is still read from its jar.
 
@@ -252,6 +255,9 @@ The node held 1,051 to 1,082 MB through four replaces. `echo.c` ran beside it: a
 **Beside a scan, the machine itself misses the target.** The echo had four fifths or more of the hot p99. The trace names those behind whom the loops waited: in the worse scan, 837 ms behind the scan's readers and 193 behind other readers of the disk,
 against 184 ms of running. This kernel has `preempt=none`, so a thread keeps its core while it is in the kernel, whatever its priority. That would explain why niceness and shorter turns gained nothing.
 Why a loop is woken there while other cores idle is still not known. Beside a replace the waits are spread over all the machine's processes, and the generator alone was 1.4 to 1.9 ms late.
+
+The row with 1.46 ms suggests a cure: keep the loops and the readers of the disk on separate halves of the cores while memory is scarce. `experiments/capacity/cores.patch` does that. It compiles, and has never run.
+One sample, in which the generator had its own cores too, is too little for a default that halves the cores of cold lookups. `variants.py - h - h` over four scans would decide it.
 
 **Other ways to read gain nothing.** `reads.c` reads 100 scattered pages, 400 times each way in turn, on a busy machine.
 
