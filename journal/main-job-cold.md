@@ -76,6 +76,7 @@ With blanks and the cheaper index, and before the survey of pieces. The job took
 | Rebase and commit | | 0.3; 0.16 the second time | 0.15 | Cold code |
 
 Less the load's share, that is roughly 265 ns a row, against a target of 250. The load takes about 11 more cores throughout.
+[The full job](main-job-runs.md), with all of these changes, was slower: 6.7 s and 325 ns.
 
 ## Where threads run
 

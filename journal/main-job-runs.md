@@ -4,6 +4,28 @@ A model ran these: `bin/almanac bench replace --copies-dir /dev/shm --sample 20k
 No run was left out, and no answer was wrong or lost. A p99 is that of the worst 10 s, on the replaced table or the others. The host's share is over the whole run of two to four minutes, loading included.
 [Earlier runs](main-job.md) took 8.5 s.
 
+## eb981162
+
+**The median is 6.74 s, which misses the target of 6, and is no better than the 6.49 below.** All five kept the guards, and none took over 8 s.
+
+| Run | Live, s | After the last byte, s | Lookup p99, ms | Edit visible p99, ms | The generator's lateness, p99, ms | Taken by the host, CPU s |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 21.41 | 8.64 | 15.7 | 235 | 3.0 | 29 |
+| New | 7.29 | 1.40 | 4.8 | 71 | 2.2 | 9 |
+| 0.2.0 | 13.14 | 2.11 | 2.3 | 41 | 1.0 | 2 |
+| New | 6.74 | 1.15 | 3.6 | 60 | 1.7 | 1 |
+| 0.2.0 | 13.34 | 2.13 | 3.2 | 70 | 1.2 | 1 |
+| New | 6.81 | 1.07 | 3.3 | 60 | 1.6 | 1 |
+| 0.2.0 | 13.30 | 2.05 | 2.9 | 63 | 1.2 | 2 |
+| New | 6.58 | 1.10 | 3.3 | 62 | 1.5 | 1 |
+| 0.2.0 | 13.17 | 2.04 | 2.9 | 68 | 1.1 | 1 |
+| New | 6.41 | 1.13 | 3.5 | 51 | 1.7 | 1 |
+
+The time after the last byte fell by 0.3 s at the median, but sending rose from 5.2 s to 5.6. Less what the nodes took a second in the rest of each run, a row cost 310 to 340 ns, against a target of 250.
+
+**Not traced:** the builder took 56 to 61 CPU s, where it took 43 to 47 in [the traces](main-job-cold.md) with 2,000 tables. It also took 0.7 cores outside the replace, where that of 0.2.0 took 0.2.
+The suspects are its collections by the clock with 100,000 tables, code that was compiled for the rehearsal's rows or the small tables', and the other changes since those traces.
+
 ## 6d564c75
 
 The host was calmer than for the runs below, whose one calm run took as long as these. So the lower median is no gain of the code's.
