@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where other members call Ratis. Each connection has a thread, so an append that stands still holds up no heartbeat or vote.
+ * Where other members call Ratis. Each connection has a thread, so a long message holds up no heartbeat or vote.
  * Whatever is refused or fails closes its connection without a word, since Ratis's errors would give the token away.
  */
 final class RaftPort implements Closeable {

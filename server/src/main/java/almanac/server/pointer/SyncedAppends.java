@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -54,7 +55,7 @@ final class SyncedAppends {
     /** The flush index alone won't do: until a waiting truncation has run, it counts the entries that are to go. */
     private synchronized CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)
             throws IOException {
-        CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
+        CompletableFuture<AppendEntriesReplyProto> reply = appendInOneStep(request);
         settled = CompletableFuture.allOf(settled, reply).handle((_, _) -> true);
         return settled.thenCompose(_ -> reply).thenApply(answer -> {
             if (answer.getResult() == AppendResult.SUCCESS) {
@@ -62,6 +63,30 @@ final class SyncedAppends {
             }
             return answer;
         });
+    }
+
+    /**
+     * Ratis checks the leader's term under its lock, and appends after leaving it. A vote in between would compare a log that
+     * lacks entries which are then acknowledged, and a member that had come to lead would have its own entries overwritten.
+     * So that lock is held throughout. The sync still comes after it.
+     */
+    private CompletableFuture<AppendEntriesReplyProto> appendInOneStep(AppendEntriesRequestProto request)
+            throws IOException {
+        RaftServer.Division division = divisionOf(request.getServerRequest().getRaftGroupId());
+        // To become a follower, Ratis waits for threads that need the lock.
+        if (!division.getInfo().isFollower()) {
+            AppendEntriesReplyProto answer =
+                    server.appendEntries(request.toBuilder().clearEntries().build());
+            if (answer.getResult() == AppendResult.NOT_LEADER) {
+                return completedFuture(answer);
+            }
+        }
+        synchronized (division) {
+            if (!division.getInfo().isFollower()) {
+                throw new IOException("it has just begun an election");
+            }
+            return ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+        }
     }
 
     /** The first attempt's write may have failed. A refusal ends the link, and the leader sends the entries again. */

@@ -4,20 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.port.PointerStore.Changes;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
@@ -30,6 +39,7 @@ class SyncedAppendsTest {
     private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
     private static final Position START = Position.firstOf(1, 7);
     private static final int HEARTBEATS = 50;
+    private static final Map<String, String> PATIENT = Map.of("pointer_election_millis", "60000");
 
     private final BlockingQueue<AppendEntriesReplyProto> replies = new LinkedBlockingQueue<>();
 
@@ -37,21 +47,8 @@ class SyncedAppendsTest {
     void resentEntryIsAcknowledgedOnlyOnceItIsSynced(@TempDir Path folder) throws IOException, InterruptedException {
         CompletableFuture<Boolean> disk = new CompletableFuture<>();
         CodeInjectionForTesting.put(LOG_WRITER_STARTS, (_, _, _) -> disk.join());
-        Image image = new Image(START, new Changes(0, true, List.of()));
-        try (PointerGroup group = new PointerGroup(folder, 3, Map.of("pointer_election_millis", "60000"));
-                RaftRun _ = new RaftRun(
-                        group.cluster,
-                        group.node(0),
-                        group.network.sockets(),
-                        new MemberDisk(group.folder(0)).install(image),
-                        new Admission(
-                                group.cluster.nodes().stream()
-                                        .map(node -> Admission.peer(node.id(), node.host() + ":" + node.raftPort()))
-                                        .toList(),
-                                image),
-                        START.term(),
-                        Pledge.unkept(),
-                        () -> {})) {
+        try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
+                RaftRun _ = follower(group)) {
             List<RaftLink> links = new ArrayList<>();
             try {
                 AppendEntriesRequestProto heartbeat = heartbeat(group);
@@ -76,6 +73,106 @@ class SyncedAppendsTest {
         } finally {
             CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
         }
+    }
+
+    @Test
+    void candidateThatLacksAnAcknowledgedEntryGetsNoVote(@TempDir Path folder) throws Exception {
+        try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
+                RaftRun run = follower(group);
+                RaftLink leader = open(group, heartbeat(group));
+                RaftLink candidate = group.linkTo(0)) {
+            AppendEntriesRequestProto heartbeat = heartbeat(group);
+            HeldLog log = HeldLog.of(run);
+            CompletableFuture<RequestVoteReplyProto> vote = new CompletableFuture<>();
+            try {
+                leader.ask(withEntry(heartbeat));
+                log.reached.join();
+                candidate.greet(heartbeat.getServerRequest().getRaftGroupId().getId());
+                candidate.ask(RequestVoteRequestProto.newBuilder()
+                        .setServerRequest(
+                                heartbeat.getServerRequest().toBuilder().setRequestorId(ByteString.copyFromUtf8("p2")))
+                        .setCandidateTerm(heartbeat.getLeaderTerm() + 1)
+                        .setCandidateLastEntry(heartbeat.getPreviousLog())
+                        .build());
+                Thread.ofPlatform().daemon().start(() -> {
+                    try {
+                        vote.complete(candidate.awaitAnswer(RequestVoteReplyProto.class, 90_000));
+                    } catch (IOException e) {
+                        vote.completeExceptionally(e);
+                    }
+                });
+                PointerGroup.await("the vote is given, or waits", () -> vote.isDone() || waitsIn("requestVote"));
+            } finally {
+                log.opened.complete(true);
+            }
+
+            assertThat(replies.take().getMatchIndex()).isEqualTo(START.index() + 1);
+            assertThat(vote.join().getServerReply().getSuccess()).isFalse();
+        }
+    }
+
+    @Test
+    void candidateFollowsALeaderWhoseFirstMessageHasEntries(@TempDir Path folder) throws Exception {
+        try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
+                RaftRun run = follower(group);
+                RaftLink leader = open(group, heartbeat(group))) {
+            AppendEntriesRequestProto heartbeat = heartbeat(group);
+            run.standInPlaceOf("p1");
+            assertThat(run.role()).isEqualTo("candidate");
+
+            leader.ask(withEntry(heartbeat.toBuilder().setLeaderTerm(1000).build()));
+
+            assertThat(replies.take().getMatchIndex()).isEqualTo(START.index() + 1);
+            assertThat(run.followedLeader()).isEqualTo("p1");
+        }
+    }
+
+    /** Stands in for the lock of Ratis's log, and holds an append after its check of the term. */
+    @SuppressWarnings("serial")
+    private static final class HeldLog extends ReentrantReadWriteLock {
+        final CompletableFuture<Boolean> reached = new CompletableFuture<>();
+        final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+
+        static HeldLog of(RaftRun run) throws ReflectiveOperationException {
+            Field division = RaftRun.class.getDeclaredField("division");
+            Field lock = RaftLogBase.class.getDeclaredField("lock");
+            AccessibleObject.setAccessible(new Field[] {division, lock}, true);
+            HeldLog held = new HeldLog();
+            lock.set(((RaftServer.Division) division.get(run)).getRaftLog(), held);
+            return held;
+        }
+
+        @Override
+        public WriteLock writeLock() {
+            if (Thread.currentThread().getName().equals("raft-called")) {
+                reached.complete(true);
+                opened.join();
+            }
+            return super.writeLock();
+        }
+    }
+
+    private static boolean waitsIn(String method) {
+        return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false, 1))
+                .anyMatch(thread -> thread.getThreadState() == Thread.State.BLOCKED
+                        && thread.getStackTrace()[0].getMethodName().equals(method));
+    }
+
+    private static RaftRun follower(PointerGroup group) throws IOException {
+        Image image = new Image(START, new Changes(0, true, List.of()));
+        return new RaftRun(
+                group.cluster,
+                group.node(0),
+                group.network.sockets(),
+                new MemberDisk(group.folder(0)).install(image),
+                new Admission(
+                        group.cluster.nodes().stream()
+                                .map(node -> Admission.peer(node.id(), node.host() + ":" + node.raftPort()))
+                                .toList(),
+                        image),
+                START.term(),
+                Pledge.unkept(),
+                () -> {});
     }
 
     private static AppendEntriesRequestProto heartbeat(PointerGroup group) {
