@@ -134,7 +134,7 @@ class MergesTest extends ApiContract {
         String changed = http.get(table + "/export?spreadsheet=true")
                 .text()
                 .replace("Bob", "Rob")
-                .replace("'=kept", "=kept")
+                .replace("''=kept", "=kept")
                 .replace("-1", "'-1");
 
         JsonNode reply = http.send("POST", table + "/replace?as_edits=true&base=1", changed.getBytes(UTF_8))

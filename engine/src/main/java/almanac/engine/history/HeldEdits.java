@@ -136,7 +136,8 @@ final class HeldEdits {
                         edit.columns(),
                         edit.put(),
                         edit.clash(),
-                        edit.version()));
+                        edit.version(),
+                        edit.tags().expiry()));
             }
         }
         return marks;

@@ -198,7 +198,13 @@ public final class Reads {
     }
 
     /** Which places of a row are held, without their values. */
-    public record EditMark(String key, List<String> columns, boolean put, boolean clash, long version) {}
+    public record EditMark(
+            String key,
+            List<String> columns,
+            boolean put,
+            boolean clash,
+            long version,
+            EntryTags.@Nullable Expiry expiry) {}
 
     /** For those of the keys that have edits, in the latest version. Each is spelled as it was first given. */
     public List<EditMark> editMarks(TableName name, List<String> keys, Charge charge) {

@@ -188,7 +188,17 @@ final class TwinReads {
     }
 
     private void marks() {
-        list("marks", engine -> Readers.charged(engine, charge -> engine.reads().editMarks(TABLE, keys, charge)));
+        list(
+                "marks",
+                engine -> Readers.charged(engine, charge -> engine.reads().editMarks(TABLE, keys, charge)).stream()
+                        .map(mark -> List.of(
+                                mark.key(),
+                                mark.columns(),
+                                mark.put(),
+                                mark.clash(),
+                                mark.version(),
+                                mark.expiry() != null))
+                        .toList());
     }
 
     private void commits() {

@@ -8,6 +8,9 @@ import java.util.stream.Stream;
  * Makes text safe to open in a spreadsheet, with an apostrophe before whatever it could run as a formula. Quotes don't
  * protect a cell from a program that is set to another separator than the comma: that begins a new cell at each of its
  * separators and at each line break.
+ *
+ * <p>A cell's own apostrophes before such a sign get one more, unless they follow an ASCII letter or digit as in {@code 5'-0"}.
+ * So no two cells look alike afterwards, and the web page can take the added ones out of a file without parsing it.
  */
 public final class InertCells {
     private static final String BREAKS = ";|\t\r\n\013\f\205\u2028\u2029";
@@ -33,15 +36,18 @@ public final class InertCells {
         StringBuilder inert = new StringBuilder(cell.length());
         boolean atStart = true;
         boolean atWord = false;
+        boolean atApostrophes = false;
         for (int at = 0; at < cell.length(); ) {
             int character = cell.codePointAt(at);
             // Cut at spaces, a sign that stands alone is no formula.
-            if ((atStart || (atWord && !cell.startsWith(" ", at + 1))) && FORMULA_STARTS.indexOf(character) >= 0) {
+            boolean mayRun = atStart || (atWord && !cell.startsWith(" ", at + 1));
+            if ((mayRun || atApostrophes) && FORMULA_STARTS.indexOf(character) >= 0) {
                 inert.append('\'');
             }
             inert.appendCodePoint(character);
             atStart = BREAKS.indexOf(character) >= 0 || (atStart && mayBeSkipped(character));
             atWord = character == ' ' || (atWord && mayBeSkipped(character));
+            atApostrophes = character == '\'' && (atApostrophes || at == 0 || !continuesWord(cell.charAt(at - 1)));
             at += Character.charCount(character);
         }
         return inert.toString();
@@ -83,6 +89,10 @@ public final class InertCells {
                     .toList();
         }
         return texts;
+    }
+
+    private static boolean continuesWord(char character) {
+        return character < 128 && (character == '\'' || Character.isLetterOrDigit(character));
     }
 
     private static boolean mayBeSkipped(int character) {

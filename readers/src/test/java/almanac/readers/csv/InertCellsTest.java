@@ -27,6 +27,20 @@ class InertCellsTest {
     }
 
     @Test
+    void addedApostrophesCanBeToldFromACellsOwn() {
+        assertThat(InertCells.of("5'-0\" or '-'", false)).isEqualTo("5'-0\" or ''-'");
+        Random random = new Random(2);
+        String alphabet = "=-＠;,\n\"''' \u00a0aé1";
+        for (int round = 0; round < 20_000; round++) {
+            String cell = random.ints(random.nextInt(8), 0, alphabet.length())
+                    .mapToObj(at -> alphabet.substring(at, at + 1))
+                    .collect(Collectors.joining());
+            String inert = InertCells.of(cell, random.nextBoolean());
+            assertThat(inert.replaceAll("(?<![A-Za-z0-9'])'(?='*[-=＠])", "")).isEqualTo(cell);
+        }
+    }
+
+    @Test
     void noOtherSeparatorFindsAFormulaInALine() {
         Random random = new Random(1);
         String alphabet = "=+-@;,|\t\r\n\"' \0a1";

@@ -166,8 +166,26 @@ final class HistoryRoutes {
             return exchange.capacity
                     .run(() -> engine.reads().editMarks(table, keys, exchange.charge()))
                     .thenCompose(marks -> SlicedReply.listing(
-                            exchange, fields(), "edits", new SlicedReply.Items(marks.iterator(), null)));
+                            exchange,
+                            fields(),
+                            "edits",
+                            new SlicedReply.Items(
+                                    marks.stream().map(HistoryRoutes::editMark).iterator(), null)));
         });
+    }
+
+    /** It gives the time that is left, so that a client can renew a deadline whatever its own clock says. */
+    private static Map<String, Object> editMark(Reads.EditMark mark) {
+        EntryTags.Expiry expiry = mark.expiry();
+        Map<String, Object> item = fields("key", mark.key(), "columns", mark.columns(), "put", mark.put());
+        item.put("clash", mark.clash());
+        item.put("version", mark.version());
+        item.put(
+                "expires_in",
+                expiry == null
+                        ? null
+                        : Math.max(0, Math.ceilDiv(expiry.wallMillis() - System.currentTimeMillis(), 1000)));
+        return item;
     }
 
     private Map<String, Object> heldEdit(Reads.HeldEdit edit) {
