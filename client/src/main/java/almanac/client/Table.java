@@ -221,7 +221,7 @@ public final class Table {
      * Fixes the base of a {@link #replace} whose file is still to be made, so that edits from now on count as newer than the
      * file. Nothing is written.
      *
-     * @return the options to pass to that call, unchanged
+     * @return the options to pass to that call, or to {@link #openUpload}. Their idempotency key holds the base
      */
     public UploadOptions beginReplace(UploadOptions options) {
         return begin("/replace", options);

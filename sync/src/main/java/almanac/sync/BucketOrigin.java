@@ -1,202 +1,205 @@
 package almanac.sync;
 
+import almanac.sync.Listing.Summary;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** An object in a bucket, or those under a prefix. Its stamp is a digest of the files' identities, a space, and one of the marker's. */
+/**
+ * An object in a bucket, or those under a prefix. Its hint is its {@link Summary}. Equal bytes may come under other names and tags, so
+ * the files are read for their digest. Several are read once more as they are sent, so that the spool needn't hold them all.
+ */
 final class BucketOrigin implements Origin {
-    private static final String MARKER = "_SUCCESS";
+    /** For a prefix whose marker says that it is whole. The next export may have begun to delete it. */
+    static final Duration USUAL_QUIET = Duration.ofSeconds(5);
 
-    /** Ten times as many as an upload has parts. */
-    private static final int MAX_OBJECTS = 100_000;
+    /** Fewer files than last time make that likelier. */
+    private static final Duration QUIET_IF_FEWER = Duration.ofSeconds(30);
 
-    /** @param now by the bucket's clock */
-    private record Listing(List<S3Object> objects, Instant now) {}
+    /** An upload that has been open for longer was left by a writer that died. */
+    private static final Duration LONGEST_UPLOAD = Duration.ofDays(1);
 
-    private final S3Client s3;
-    private final String bucket;
-    private final String key;
-    private final @Nullable Duration quiet;
+    private record Part(String name, Fetch fetcher) implements Piece {
+        interface Fetch {
+            Path run() throws IOException;
+        }
 
-    /** A deletion leaves no time behind, so a change of the listing counts from when it was seen. */
-    private @Nullable String lastSeen;
+        @Override
+        public Path fetch() throws IOException {
+            return fetcher.run();
+        }
+    }
 
-    private Instant seenChanged = Instant.MIN;
+    private final Source source;
+    private final Bucket bucket;
+
+    /** The look with the most files beside the present marker. Once one of them has gone, the marker says nothing of the rest. */
+    private @Nullable Summary fullest;
 
     BucketOrigin(Source source, S3Client s3) {
-        this.s3 = s3;
-        String[] both = source.from().substring("s3://".length()).split("/", 2);
-        bucket = both[0];
-        key = both[1];
-        quiet = source.quiet();
+        this.source = source;
+        this.bucket = new Bucket(source, s3);
     }
 
     @Override
-    public @Nullable Found look(@Nullable String known, Spool.Batch spool) throws IOException {
-        Listing listing = list();
-        List<S3Object> files = filesIn(listing);
-        String stamp = stampOf(listing);
-        if (lastSeen != null && !lastSeen.equals(stamp)) {
-            seenChanged = listing.now;
+    public @Nullable Sight look(String hint, Runnable beforeBytes, Spool.Batch files) throws IOException {
+        Summary known = Summary.parse(hint);
+        Listing listing = bucket.list();
+        Summary now = listing.summary();
+        if (fullest == null || !fullest.marker().equals(now.marker()) || fullest.parts() < now.parts()) {
+            fullest = now;
         }
-        lastSeen = stamp;
-        if (stamp.equals(known)) {
+        if (now.files().equals(known.files())) {
             return null;
         }
-        requireFinished(listing, known);
-        if (files.isEmpty()) {
+        String doubt = source.isPrefix() ? doubtOfMarker(listing, known, fullest) : null;
+        if (doubt != null && source.quiet() == null) {
+            throw new Unsettled(doubt + ", or set quiet_seconds");
+        }
+        requireOneExport(listing);
+        beforeBytes.run();
+        Duration usualQuiet = now.parts() < known.parts() ? QUIET_IF_FEWER : USUAL_QUIET;
+        // One object appears whole or not at all.
+        return source.isPrefix()
+                ? new Seen(listing, usualQuiet, /* isMarked= */ doubt == null)
+                : new Seen(listing, Duration.ZERO, /* isMarked= */ false);
+    }
+
+    /** Null if the marker says that these very files are an export. */
+    private static @Nullable String doubtOfMarker(Listing listing, Summary known, Summary fullest) {
+        Summary now = listing.summary();
+        Optional<S3Object> marker = listing.marker();
+        if (marker.isEmpty()
+                || now.marker().equals(known.marker())
+                || now.parts() < fullest.parts()
+                || listing.parts().stream()
+                        .anyMatch(
+                                part -> part.lastModified().isAfter(marker.get().lastModified()))) {
+            return "the source has no new " + Listing.MARKER + " that is as late as its files. Have the export write one";
+        }
+        // Jobs number their parts from 0 or 1, and delete them in the order of their names.
+        boolean wasNumbered = known.firstNumber() == 0 || known.firstNumber() == 1;
+        return wasNumbered && now.parts() < known.parts() && now.firstNumber() > known.firstNumber()
+                ? "the source lacks its part number " + known.firstNumber()
+                        + ", so it looks half deleted. Run the export again"
+                : null;
+    }
+
+    private static void requireOneExport(Listing listing) throws IOException {
+        if (listing.files().isEmpty()) {
             throw new IOException("the source has no file with any bytes");
         }
-        if (isPrefix() && files.stream().anyMatch(file -> file.key().indexOf('/', key.length()) >= 0)) {
+        if (listing.hasFilesInFolders()) {
             throw new IOException(
                     "the source has folders, whose names may stand for a column. Name one of them, or export without partitions");
         }
-        return new Found(stamp, files.stream().map(file -> piece(file, spool)).toList(), () -> {
-            if (isPrefix() && !stampOf(list()).equals(stamp)) {
+        if (listing.hasFolder("_delta_log")) {
+            throw new IOException(
+                    "the source is a Delta table, whose folder also holds the files of deleted rows. Export the table");
+        }
+    }
+
+    private final class Seen implements Sight {
+        private final Listing first;
+        private final Duration usualQuiet;
+        private final boolean isMarked;
+
+        Seen(Listing first, Duration usualQuiet, boolean isMarked) {
+            this.first = first;
+            this.usualQuiet = usualQuiet;
+            this.isMarked = isMarked;
+        }
+
+        @Override
+        public @Nullable Stamp stamp() {
+            return null;
+        }
+
+        @Override
+        public Duration usualQuiet() {
+            return usualQuiet;
+        }
+
+        @Override
+        public Optional<Duration> lookAgain() throws IOException {
+            Listing now = requireSame();
+            return isMarked ? Optional.empty() : now.age();
+        }
+
+        @Override
+        public Found read(Spool.Batch spool) throws IOException {
+            if (source.isPrefix()) {
+                // An upload that ends after this question shows in the listing after it.
+                if (!isMarked && isBeingWritten()) {
+                    throw new Unsettled("a file of the source is still being uploaded. If its writer has died, abort that multipart upload");
+                }
+                requireSame();
+            }
+            List<S3Object> files = first.files();
+            if (files.size() == 1) {
+                Path kept = spool.create();
+                return found(save(files.getFirst(), kept), List.of(new Part(files.getFirst().key(), () -> kept)));
+            }
+            List<String> digests = new ArrayList<>();
+            List<Piece> pieces = new ArrayList<>();
+            for (S3Object file : files) {
+                String digest = bucket.copy(file, OutputStream.nullOutputStream());
+                digests.add(digest);
+                pieces.add(new Part(file.key(), () -> fetch(file, digest, spool)));
+            }
+            return found(Digests.of(String.join(" ", digests)), pieces);
+        }
+
+        private Found found(String digest, List<Piece> pieces) {
+            // An object that was read under its tag is whole, whatever has replaced it since.
+            Check unchanged = Duration.ZERO.equals(source.quiet()) ? () -> {} : this::requireSame;
+            return new Found(new Stamp(digest, first.summary().text()), pieces, unchanged);
+        }
+
+        /** An upload whose key has a later object is a failed attempt at that. */
+        private boolean isBeingWritten() {
+            Map<String, Instant> written = first.objects().stream()
+                    .collect(Collectors.toMap(S3Object::key, S3Object::lastModified, (one, _) -> one));
+            Instant oldest = first.now().minus(LONGEST_UPLOAD);
+            return bucket.openUploads().stream()
+                    .filter(upload -> first.isPart(upload.key()))
+                    .anyMatch(upload -> upload.initiated() == null
+                            || (upload.initiated().isAfter(oldest)
+                                    && !written.getOrDefault(upload.key(), oldest)
+                                            .isAfter(upload.initiated())));
+        }
+
+        private Listing requireSame() throws IOException {
+            Listing now = bucket.list();
+            if (!now.isSameAs(first)) {
                 throw Unsettled.changing();
             }
-        });
-    }
-
-    private boolean isPrefix() {
-        return key.isEmpty() || key.endsWith("/");
-    }
-
-    private void requireFinished(Listing listing, @Nullable String known) throws Unsettled {
-        Instant changed = listing.objects.stream().map(S3Object::lastModified).reduce(seenChanged, BucketOrigin::later);
-        if (quiet == null ? !isPrefix() : !changed.plus(quiet).isAfter(listing.now)) {
-            return;
-        }
-        Optional<S3Object> marker = markerIn(listing);
-        // The marker of the last export says nothing of what is left of it while the next one clears its place.
-        boolean isNew = known == null
-                || !known.endsWith(" " + identityOf(marker.stream().toList()));
-        if (marker.isEmpty()
-                || !isNew
-                || filesIn(listing).stream()
-                        .anyMatch(
-                                file -> file.lastModified().isAfter(marker.get().lastModified()))) {
-            throw new Unsettled(
-                    quiet != null
-                            ? "the source has not been still for its quiet_seconds"
-                            : "the source has no new " + MARKER
-                                    + " that is as late as its files. Have the export write one, or set quiet_seconds");
+            return now;
         }
     }
 
-    private Listing list() throws IOException {
-        if (!isPrefix()) {
-            HeadObjectResponse head = head();
-            S3Object object = S3Object.builder()
-                    .key(key)
-                    .eTag(head.eTag())
-                    .size(head.contentLength())
-                    .lastModified(head.lastModified())
-                    .build();
-            return new Listing(List.of(object), nowOf(head));
+    private Path fetch(S3Object object, String digest, Spool.Batch spool) throws IOException {
+        Path file = spool.create();
+        if (!save(object, file).equals(digest)) {
+            throw Unsettled.changing();
         }
-        List<S3Object> objects = new ArrayList<>();
-        Instant now = Instant.MAX;
-        for (ListObjectsV2Response page :
-                s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(key))) {
-            objects.addAll(page.contents());
-            now = now.equals(Instant.MAX) ? nowOf(page) : now;
-            if (objects.size() > MAX_OBJECTS) {
-                throw new IOException("the source has over " + MAX_OBJECTS + " objects. Name a longer prefix");
-            }
+        return file;
+    }
+
+    private String save(S3Object object, Path file) throws IOException {
+        try (OutputStream out = Files.newOutputStream(file)) {
+            return bucket.copy(object, out);
         }
-        objects.sort(Comparator.comparing(S3Object::key));
-        return new Listing(objects, now);
-    }
-
-    /** The refusal of a HEAD has no body, so the SDK has no words for it. */
-    private HeadObjectResponse head() throws IOException {
-        try {
-            return s3.headObject(request -> request.bucket(bucket).key(key));
-        } catch (S3Exception refusal) {
-            throw new IOException(
-                    refusal.statusCode() == 404
-                            ? "the source names no object. If it is a prefix, end it with /"
-                            : "the source answered with HTTP " + refusal.statusCode(),
-                    refusal);
-        }
-    }
-
-    /** Names that start with a dot or an underscore are an export's notes. */
-    private List<S3Object> filesIn(Listing listing) {
-        return listing.objects.stream()
-                .filter(object -> object.size() > 0)
-                .filter(object ->
-                        !isPrefix() || !object.key().substring(key.length()).matches("(?s)(.*/)?[._].*"))
-                .toList();
-    }
-
-    private Optional<S3Object> markerIn(Listing listing) {
-        return listing.objects.stream()
-                .filter(object -> object.key().equals(key + MARKER))
-                .findFirst();
-    }
-
-    private String stampOf(Listing listing) {
-        return identityOf(filesIn(listing)) + " "
-                + identityOf(markerIn(listing).stream().toList());
-    }
-
-    private static String identityOf(List<S3Object> objects) {
-        return Digests.of(objects.stream()
-                .map(object -> object.eTag() + " " + object.size() + " " + object.lastModified() + " " + object.key())
-                .collect(Collectors.joining("\n")));
-    }
-
-    private Piece piece(S3Object object, Spool.Batch spool) {
-        return new Piece() {
-            @Override
-            public String name() {
-                return object.key();
-            }
-
-            @Override
-            public Path fetch() throws IOException {
-                Path file = spool.create();
-                try (InputStream body = s3.getObject(request ->
-                                request.bucket(bucket).key(object.key()).ifMatch(object.eTag()));
-                        OutputStream out = Files.newOutputStream(file)) {
-                    if (body.transferTo(out) != object.size()) {
-                        throw Unsettled.changing();
-                    }
-                    return file;
-                } catch (S3Exception e) {
-                    if (e.statusCode() == 404 || e.statusCode() == 412) {
-                        throw Unsettled.changing();
-                    }
-                    throw e;
-                }
-            }
-        };
-    }
-
-    private static Instant nowOf(SdkResponse reply) {
-        return Validators.now(reply.sdkHttpResponse().firstMatchingHeader("Date"));
-    }
-
-    private static Instant later(Instant one, Instant other) {
-        return one.isAfter(other) ? one : other;
     }
 }

@@ -15,10 +15,28 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
-record Delivery(Table table, boolean merges, UploadOptions options, Labels labels) {
+final class Delivery {
     private static final int PARTS_AT_ONCE = 4;
 
-    UploadResult send(Origin.Found found) throws IOException {
+    private final Table table;
+    private final boolean merges;
+    private final Labels labels;
+    private UploadOptions begun;
+
+    Delivery(Table table, Source source, Labels labels) {
+        this.table = table;
+        this.merges = source.merges();
+        this.labels = labels;
+        this.begun = source.options();
+    }
+
+    /** Edits and merges from now on count as newer than the files, however long those take to watch and to read. */
+    void fixBase() {
+        begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
+    }
+
+    UploadResult send(Origin.Found found, String tag, String lastTag) throws IOException {
+        UploadOptions options = begun.source(tag).ifSource(lastTag);
         List<Origin.Piece> pieces = found.pieces();
         if (pieces.size() == 1) {
             Csv file = labels.of(pieces.getFirst().fetch(), pieces.getFirst().name());

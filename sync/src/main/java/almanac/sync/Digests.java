@@ -11,6 +11,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.LongConsumer;
 
 /** Short names for texts and files: the first half of their SHA-256. */
 final class Digests {
@@ -20,10 +21,16 @@ final class Digests {
         return shortened(start().digest(text.getBytes(UTF_8)));
     }
 
-    static String of(Path file) throws IOException {
+    /** Copies a stream, and returns its digest. {@code copied} is told how far it has come. */
+    static String copy(InputStream in, OutputStream out, LongConsumer copied) throws IOException {
         MessageDigest digest = start();
-        try (InputStream bytes = new DigestInputStream(Files.newInputStream(file), digest)) {
-            bytes.transferTo(OutputStream.nullOutputStream());
+        byte[] buffer = new byte[1 << 16];
+        long total = 0;
+        for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
+            digest.update(buffer, 0, length);
+            out.write(buffer, 0, length);
+            total += length;
+            copied.accept(total);
         }
         return shortened(digest.digest());
     }

@@ -9,32 +9,34 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.SdkException;
 
 /**
- * Keeps one table current. All that it must remember is in the table's source tag: a random word, a digest of the source's address,
- * and the stamp of what was sent. The tag is read before the source, and the upload commits only if the table still has it. So
- * whoever commits has read the source after the last commit, however many run or are killed. One thread at a time.
+ * Keeps one table current. All that it must remember is the {@link Stamp} in the table's source tag. The tag is read before the source,
+ * and the upload commits only if the table still has it. So whoever commits has read the source after the last commit, however many
+ * run or are killed. One thread at a time.
  */
 final class Feed {
-    /** Each lost race means that another process has brought the table forward. */
-    private static final int MAX_RACES = 3;
+    /** A try ends early if another process has brought the table forward, or if a file was replaced just then. */
+    private static final int MAX_TRIES = 5;
 
     /** The table's rules or settings may change, so a refused file is sent again, but not at every pass. */
     private static final Duration REFUSAL_LASTS = Duration.ofHours(1);
 
+    /** The table has moved on since the base. */
+    private static final Set<String> LOST_RACES = Set.of("source_changed", "conflict", "version_expired");
+
     private static final Set<String> PASSING_REFUSALS = Set.of(
-            "conflict",
             "upload_closed",
             "unauthorized",
             "forbidden",
             "table_not_found",
             "tenant_not_found",
-            "digest_mismatch");
+            "digest_mismatch",
+            "file_changed",
+            "file_unreadable");
 
-    private record Refusal(String stamp, String message, long atNanos) {}
+    private record Refusal(Stamp stamp, String message, long atNanos) {}
 
     private final Source source;
     private final Origin origin;
@@ -43,6 +45,11 @@ final class Feed {
     private final Labels labels;
     private final String address;
     private @Nullable Refusal refusal;
+
+    /** Of the last file that was sent. Its hint may be newer than the tag's, which only a new version could change. */
+    private Stamp sent = Stamp.NONE;
+
+    private String lastTag = "";
 
     Feed(Source source, Origin origin, Table table, Spool spool, Labels labels) {
         this.source = source;
@@ -57,49 +64,86 @@ final class Feed {
         return source.every();
     }
 
-    Pass pass() throws InterruptedException {
-        for (int races = 1; ; races++) {
+    Pass pass(Watch watch) throws InterruptedException {
+        for (int tries = 1; ; tries++) {
             try (Spool.Batch files = spool.new Batch()) {
-                return attempt(files);
+                return attempt(watch, files);
             } catch (Origin.Unsettled unsettled) {
-                return ended(Result.WAITING, unsettled);
-            } catch (AlmanacClientException failure) {
-                boolean hasLost = failure.code().matches("source_changed|conflict");
-                if (!hasLost || races == MAX_RACES) {
-                    return ended(Result.FAILED, failure);
+                if (source.isPrefix() || source.quiet() != null) {
+                    return ended(Result.WAITING, messageOf(unsettled));
                 }
-            } catch (IOException | SdkException | IllegalArgumentException failure) {
-                return ended(Result.FAILED, failure);
+                if (tries == MAX_TRIES) {
+                    return ended(
+                            Result.WAITING,
+                            "the source keeps changing. If each reading of it is whole, set quiet_seconds to 0");
+                }
+            } catch (AlmanacClientException failure) {
+                if (!LOST_RACES.contains(failure.code()) || tries == MAX_TRIES) {
+                    return ended(Result.FAILED, messageOf(failure));
+                }
+            } catch (IOException | RuntimeException failure) {
+                // Whatever one source's server does must not stop the others.
+                return ended(Result.FAILED, messageOf(failure));
             }
         }
     }
 
-    private Pass attempt(Spool.Batch files) throws IOException, InterruptedException {
+    private Pass attempt(Watch watch, Spool.Batch files) throws IOException, InterruptedException {
         String tag = tag();
-        String[] words = tag.split(" ", 3);
-        String sent = words.length == 3 && words[1].equals(address) ? words[2] : null;
-        Refusal refused =
-                refusal != null && System.nanoTime() - refusal.atNanos < REFUSAL_LASTS.toNanos() ? refusal : null;
-        Origin.Found found = origin.look(refused == null ? sent : refused.stamp, files);
-        if (found == null && refused != null && !refused.stamp.equals(sent)) {
-            return new Pass(source.table(), Result.FAILED, refused.message);
+        recall(tag);
+        if (refusal != null && System.nanoTime() - refusal.atNanos >= REFUSAL_LASTS.toNanos()) {
+            refusal = null;
         }
-        refusal = null;
-        if (found == null || found.stamp().equals(sent)) {
-            return new Pass(source.table(), Result.UNCHANGED, "the source is unchanged");
+        Delivery delivery = new Delivery(table, source, labels);
+        Origin.Sight sight = origin.look((refusal == null ? sent : refusal.stamp).hint(), delivery::fixBase, files);
+        if (sight == null) {
+            return nothingNew();
         }
-        String nextTag = UUID.randomUUID() + " " + address + " " + found.stamp();
+        Stamp glimpsed = sight.stamp();
+        if (glimpsed != null && recognises(glimpsed)) {
+            return nothingNew();
+        }
+        watch.awaitStill(source, sight);
+        Origin.Found found = sight.read(files);
+        return recognises(found.stamp()) ? nothingNew() : send(delivery, found, tag);
+    }
+
+    /** A tag that somebody else has given says nothing of what the source held. */
+    private void recall(String tag) {
+        Stamp stamp = Stamp.in(tag, address);
+        if (!tag.equals(lastTag) && (tag.isEmpty() || !stamp.equals(Stamp.NONE))) {
+            sent = stamp;
+            lastTag = tag;
+        }
+    }
+
+    /** Whether these bytes were sent or refused last. If so it keeps their new hint, so that they aren't read at every pass. */
+    private boolean recognises(Stamp stamp) {
+        if (stamp.hasBytesOf(sent)) {
+            sent = stamp;
+            refusal = null;
+            return true;
+        }
+        refusal = refusal != null && stamp.hasBytesOf(refusal.stamp)
+                ? new Refusal(stamp, refusal.message, refusal.atNanos)
+                : null;
+        return refusal != null;
+    }
+
+    private Pass nothingNew() {
+        return refusal == null
+                ? ended(Result.UNCHANGED, "the source is unchanged")
+                : ended(Result.FAILED, refusal.message);
+    }
+
+    private Pass send(Delivery delivery, Origin.Found found, String tag) throws IOException {
+        String nextTag = found.stamp().newTag(address);
         try {
-            UploadResult result = new Delivery(
-                            table,
-                            source.merges(),
-                            source.options().source(nextTag).ifSource(tag),
-                            labels)
-                    .send(found);
-            return new Pass(
-                    source.table(), Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
+            UploadResult result = delivery.send(found, nextTag, tag);
+            recall(nextTag);
+            return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
-            if (!e.code().equals("source_changed") && !PASSING_REFUSALS.contains(e.code())) {
+            if (!LOST_RACES.contains(e.code()) && !PASSING_REFUSALS.contains(e.code())) {
                 refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
             }
             throw e;
@@ -118,8 +162,8 @@ final class Feed {
         }
     }
 
-    private Pass ended(Result result, Exception cause) {
-        return new Pass(source.table(), result, messageOf(cause));
+    private Pass ended(Result result, String message) {
+        return new Pass(source.table(), result, message);
     }
 
     private static String messageOf(Exception cause) {

@@ -2,11 +2,29 @@ package almanac.sync;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Where a table's files come from. A <i>stamp</i> is a text that changes whenever they do. */
+/** Where a table's files come from. It reports what it sees. {@link Feed} decides whether that is new, and {@link Watch} whether it is still. */
 interface Origin {
+    /** A source that may have changed. Each method throws {@link Unsettled} unless the source is still as it was first seen. */
+    interface Sight {
+        /** Null if the first look has read no bytes. */
+        @Nullable
+        Stamp stamp();
+
+        /** How long it must stay as it is, if its entry doesn't say. */
+        Duration usualQuiet();
+
+        /** Returns how long ago the server says that it was written, unless something shows that its writer is done. */
+        Optional<Duration> lookAgain() throws IOException, InterruptedException;
+
+        /** The last look, which reads all bytes. */
+        Found read(Spool.Batch files) throws IOException, InterruptedException;
+    }
+
     /** One of a source's files. */
     interface Piece {
         /** Its ending tells the format. */
@@ -22,7 +40,7 @@ interface Origin {
     }
 
     /** @param unchanged to run after the last fetch, and before the commit */
-    record Found(String stamp, List<Piece> pieces, Check unchanged) {}
+    record Found(Stamp stamp, List<Piece> pieces, Check unchanged) {}
 
     /** The source is being written, so a later pass will have to read it. */
     @SuppressWarnings("serial")
@@ -32,15 +50,15 @@ interface Origin {
         }
 
         static Unsettled changing() {
-            return new Unsettled("the source changed while it was read");
+            return new Unsettled("the source changed while it was watched or read");
         }
     }
 
     /**
-     * Null if the source still has that stamp, which takes one request to tell.
+     * Null if the source is as a stamp's hint says, which takes one request to tell.
      *
-     * @param files for the bytes that it fetches
+     * @param beforeBytes is run before the first byte of a file is read, and before a sight is returned
      */
     @Nullable
-    Found look(@Nullable String stamp, Spool.Batch files) throws IOException, InterruptedException;
+    Sight look(String hint, Runnable beforeBytes, Spool.Batch files) throws IOException, InterruptedException;
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One entry of sources.json.
  *
  * @param from it may hold a password, like {@code headers}, so neither goes into a message or to the cluster
- * @param quiet how long it must have been still before it is read
+ * @param quiet how long it must be seen to be still before it is read. Zero vouches that each reading of it is whole
  * @param s3 those of its fields whose names start with {@code s3_}
  */
 public record Source(
@@ -25,6 +25,10 @@ public record Source(
         Map<String, String> s3) {
     boolean isInBucket() {
         return from.startsWith("s3://");
+    }
+
+    boolean isPrefix() {
+        return isInBucket() && from.endsWith("/");
     }
 
     /** Tells it from other sources, whatever its password. */

@@ -94,15 +94,20 @@ public final class Sources {
         if (!mode.matches("replace|merge")) {
             throw new IllegalArgumentException("mode is replace or merge");
         }
-        return new Source(
+        Source source = new Source(
                 TableName.parse(text(entry.path("table"), "table")),
                 checked(text(entry.path("from"), "from")),
-                entry.has("every_seconds") ? seconds(entry, "every_seconds") : Duration.ofSeconds(DEFAULT_SECONDS),
-                entry.has("quiet_seconds") ? seconds(entry, "quiet_seconds") : null,
+                entry.has("every_seconds") ? seconds(entry, "every_seconds", 1) : Duration.ofSeconds(DEFAULT_SECONDS),
+                entry.has("quiet_seconds") ? seconds(entry, "quiet_seconds", 0) : null,
                 mode.equals("merge"),
                 uploadOptions(options),
                 headers,
                 s3);
+        if (source.isPrefix() && Duration.ZERO.equals(source.quiet())) {
+            throw new IllegalArgumentException(
+                    "quiet_seconds must be at least 1 for a prefix, whose files don't appear all at once");
+        }
+        return source;
     }
 
     private static UploadOptions uploadOptions(JsonNode given) {
@@ -135,10 +140,10 @@ public final class Sources {
                 "from must be s3://bucket/key, s3://bucket/prefix/, or a valid http or https URL");
     }
 
-    private static Duration seconds(JsonNode entry, String name) {
+    private static Duration seconds(JsonNode entry, String name, int least) {
         JsonNode value = entry.path(name);
-        if (!value.isInt() || value.intValue() < 1 || value.intValue() > MAX_SECONDS) {
-            throw new IllegalArgumentException(name + " must be a whole number from 1 to " + MAX_SECONDS);
+        if (!value.isInt() || value.intValue() < least || value.intValue() > MAX_SECONDS) {
+            throw new IllegalArgumentException(name + " must be a whole number from " + least + " to " + MAX_SECONDS);
         }
         return Duration.ofSeconds(value.intValue());
     }

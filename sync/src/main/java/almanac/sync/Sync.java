@@ -20,12 +20,13 @@ public final class Sync {
     public static final int PASSES_AT_ONCE = 64;
 
     private final List<Feed> feeds;
+    private final Pause pause;
     private final Consumer<Pass> report;
     private final Semaphore places = new Semaphore(PASSES_AT_ONCE, true);
 
     /**
      * @param buckets gives the client for a source that is in S3
-     * @param report any thread
+     * @param report any thread. It gets the end of each pass, and the start of each long watch
      */
     public Sync(
             Almanac almanac,
@@ -33,11 +34,13 @@ public final class Sync {
             Function<Source, S3Client> buckets,
             Spool spool,
             Labels labels,
+            Pause pause,
             Consumer<Pass> report) {
+        this.pause = pause;
         this.report = report;
         HttpClient web = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NORMAL)
+                .followRedirects(HttpClient.Redirect.NEVER)
                 .connectTimeout(Duration.ofSeconds(10))
                 .build();
         feeds = sources.stream()
@@ -56,7 +59,7 @@ public final class Sync {
     public boolean once() {
         AtomicBoolean areCurrent = new AtomicBoolean(true);
         forEach(feed -> {
-            if (!pass(feed).isCurrent()) {
+            if (!pass(feed, /* isLast= */ true).isCurrent()) {
                 areCurrent.set(false);
             }
         });
@@ -70,7 +73,7 @@ public final class Sync {
             // All start together. The second pass comes at a random time, which spreads them out for good.
             for (long pauseNanos = ThreadLocalRandom.current().nextLong(periodNanos); ; pauseNanos = periodNanos) {
                 long dueNanos = System.nanoTime() + pauseNanos;
-                pass(feed);
+                pass(feed, /* isLast= */ false);
                 Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
             }
         });
@@ -95,14 +98,24 @@ public final class Sync {
         failed.getNow(false);
     }
 
-    private Pass pass(Feed feed) throws InterruptedException {
+    private Pass pass(Feed feed, boolean isLast) throws InterruptedException {
         places.acquire();
         try {
-            Pass pass = feed.pass();
+            Pass pass = feed.pass(new Watch(this::standAside, isLast, report));
             report.accept(pass);
             return pass;
         } finally {
             places.release();
+        }
+    }
+
+    /** A source that is only watched keeps no other waiting. */
+    private void standAside(Duration time) throws InterruptedException {
+        places.release();
+        try {
+            pause.take(time);
+        } finally {
+            places.acquireUninterruptibly();
         }
     }
 }

@@ -1,5 +1,7 @@
 package almanac.sync;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.time.Duration;
@@ -7,34 +9,44 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** What a web server says of a file's identity. Each is empty if it says nothing. */
-record Validators(String etag, String modified) {
-    static final Validators NONE = new Validators("", "");
+/**
+ * What a web server says of a file's identity. Each is empty if it says nothing.
+ *
+ * @param place a digest of the address that a redirect led to, if any. A file at another may have the same tag and time
+ */
+record Validators(String place, String etag, String modified) {
+    static final Validators NONE = new Validators("", "", "");
 
     /** So that a stamp fits into a source's tag. */
     private static final int MAX_CHARS = 300;
 
-    static Validators of(HttpHeaders headers) {
-        return new Validators(plain(headers, "ETag"), plain(headers, "Last-Modified"));
+    private static final Pattern TEXT = Pattern.compile("(?:([0-9a-f]{32})>)?([^|]*)\\|(.*)");
+
+    static Validators of(String place, HttpHeaders headers) {
+        String etag = plain(headers, "ETag");
+        String modified = plain(headers, "Last-Modified");
+        return etag.isEmpty() && modified.isEmpty() ? NONE : new Validators(place, etag, modified);
     }
 
     /** The opposite of {@link #text}. */
     static Validators parse(String text) {
-        String[] both = text.split("\\|", 2);
-        return both.length < 2 ? NONE : new Validators(both[1], both[0]);
+        Matcher found = TEXT.matcher(text);
+        return found.matches()
+                ? new Validators(requireNonNullElse(found.group(1), ""), found.group(3), found.group(2))
+                : NONE;
     }
 
     String text() {
-        return modified + "|" + etag;
+        return (place.isEmpty() ? "" : place + ">") + modified + "|" + etag;
     }
 
-    /** A time can't tell that an older file was put back, if the server compares it as a time. So it is only sent without a tag. */
+    /** The time is never sent, since a server would also answer 304 for an older file that was put back. */
     void makeConditional(HttpRequest.Builder request) {
         if (!etag.isEmpty()) {
             request.header("If-None-Match", etag);
-        } else if (!modified.isEmpty()) {
-            request.header("If-Modified-Since", modified);
         }
     }
 

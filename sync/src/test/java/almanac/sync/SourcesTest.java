@@ -16,6 +16,7 @@ class SourcesTest {
             {'table':'a/b','from':hunter2}                                              | line 1
             {'table':'a/b','from':'s3://b/k','every':5}                                 | unknown field every
             {'table':'a/b','from':'s3://b/k','every_seconds':0}                         | every_seconds must be
+            {'table':'a/b','from':'s3://b/k/','quiet_seconds':0}                        | at least 1 for a prefix
             {'table':'a/b','from':'s3://b/k','options':{'base':3}}                      | option base
             {'table':'a/b','from':'s3://b/k'},{'table':'a/b','from':'s3://b/other'}     | source 2: an earlier source
             {'from':'s3://b/k'}                                                         | table must be

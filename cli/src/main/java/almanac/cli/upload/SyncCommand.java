@@ -38,7 +38,7 @@ public final class SyncCommand extends ClientCommand {
     @Parameters(paramLabel = "FILE", description = "The sources, as JSON: see docs/use/sync.md.")
     Path file = Path.of("sources.json");
 
-    @Option(names = "--once", description = "Make one pass, and exit with 0 only if every table is current.")
+    @Option(names = "--once", description = "Make one pass, and exit with 0 only if every table is current. It waits while a changed source is watched.")
     boolean once;
 
     @Option(
@@ -60,6 +60,7 @@ public final class SyncCommand extends ClientCommand {
                     source -> buckets.computeIfAbsent(source.s3(), SyncCommand::connect),
                     new Spool(spool),
                     SyncCommand::labelled,
+                    Thread::sleep,
                     this::print);
         } catch (IllegalArgumentException flaw) {
             throw new Failure(Exit.USAGE, file + ": " + flaw.getMessage());

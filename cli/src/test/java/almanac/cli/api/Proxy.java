@@ -46,7 +46,19 @@ record Proxy(Process process, URI url, SSLContext trust) implements AutoCloseabl
                 .replace("listen 443", "listen 127.0.0.1:" + port)
                 .replace("/etc/nginx/almanac.pem", tls.certificate().toString())
                 .replace("/etc/nginx/almanac.key", tls.key().toString());
-        Files.writeString(folder.resolve("almanac.conf"), change.apply(site));
+        return startNginx(folder, port, tls, change.apply(site));
+    }
+
+    /** A plain web server, for which {@code directives} fill the server's block. It speaks http at its URL's port. */
+    static Proxy webServer(Path folder, String directives) throws IOException, InterruptedException {
+        int port = FreePorts.find();
+        return startNginx(
+                folder, port, certify(folder, port), "server { listen 127.0.0.1:" + port + "; " + directives + " }");
+    }
+
+    private static Proxy startNginx(Path folder, int port, TlsFiles tls, String site)
+            throws IOException, InterruptedException {
+        Files.writeString(folder.resolve("almanac.conf"), site);
         Path main = Files.writeString(folder.resolve("nginx.conf"), MAIN);
         return start(folder, port, tls, "/usr/sbin/nginx", "-p", folder + "/", "-c", main.toString(), "-e", "stderr");
     }

@@ -7,7 +7,9 @@ import almanac.cli.Installation;
 import almanac.cli.S3Server;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.reference.KnownBug;
 import almanac.sync.Labels;
+import almanac.sync.Pause;
 import almanac.sync.Pass;
 import almanac.sync.Pass.Result;
 import almanac.sync.Sources;
@@ -20,6 +22,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -51,6 +57,8 @@ class SyncTest extends ApiContract {
     /** Each runs once, when a file has been fetched and is about to be sent. */
     private final Queue<Runnable> meanwhile = new ArrayDeque<>();
 
+    private final AtomicInteger changes = new AtomicInteger(10);
+    private Pause watched = _ -> {};
     private Spool files;
     private HttpServer web;
     private Almanac almanac;
@@ -58,6 +66,7 @@ class SyncTest extends ApiContract {
     private volatile byte[] served;
     private volatile Map<String, String> validators = Map.of();
     private volatile boolean cuts;
+    private volatile @Nullable Runnable midway;
     private volatile Runnable afterReply = () -> {};
 
     @BeforeEach
@@ -126,9 +135,78 @@ class SyncTest extends ApiContract {
         cuts = true;
         assertThat(pass(url())).isEqualTo(Result.FAILED);
         cuts = false;
-        afterReply = () -> publish(B);
+        afterReply = this::keepChanging;
         assertThat(pass(url())).isEqualTo(Result.WAITING);
         http.get(table).fails(404, "table_not_found");
+    }
+
+    @Test
+    void fileThatNeverRestsIsLoadedIfItsEntryVouchesForEachReading() {
+        keepChanging();
+        assertThat(sync(url(), ",'quiet_seconds':0").once()).isTrue();
+        assertThat(rows()).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("sync-never-loads-a-busy-file")
+    void fileThatIsReplacedWholeBetweenAnyTwoLooksIsLoaded() {
+        keepChanging();
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+    }
+
+    @Test
+    void mergeAndEditThatAreSavedDuringTheDownloadStay() {
+        publish(A);
+        pass(url());
+        // More than the sockets hold, so the reading has begun once it is written.
+        publish(B + "\n".repeat(24 << 20));
+        midway = () -> {
+            http.post(table + "/merge", "sku,price\nc,7\n").ok();
+            http.put(table + "/rows/a", "{'price':'9'}").ok();
+        };
+        assertThat(sync(url(), ",'options':{'on_clash':'file'}").once()).isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2", "c,7");
+    }
+
+    @Test
+    void tagThatAPersonGivesDoesNotBringTheOldFileBackWhileTheSyncRuns() {
+        publish(A);
+        Sync sync = sync(url(), "");
+        sync.once();
+        replace("source=mine", B).ok();
+        assertThat(sync.once()).isTrue();
+        assertHolds(B);
+    }
+
+    @Test
+    @KnownBug("sync-tag-replaced-by-a-person")
+    void tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart() {
+        publish(A);
+        pass(url());
+        replace("source=mine", B).ok();
+        pass(url());
+        assertHolds(B);
+    }
+
+    @Test
+    void secretsGoOnlyToTheOriginThatTheSourceNames() {
+        publish(A);
+        List<String> sent = new CopyOnWriteArrayList<>();
+        int port = web.getAddress().getPort();
+        Map.of("/first", "/second", "/second", "http://localhost:" + port + "/third", "/third", "/prices")
+                .forEach((path, next) -> web.createContext(path, exchange -> {
+                    sent.add(path + " " + exchange.getRequestHeaders().getFirst("X-Api-Key"));
+                    exchange.getResponseHeaders().add("Location", next);
+                    exchange.sendResponseHeaders(302, -1);
+                    exchange.close();
+                }));
+        String first = url().replace("/prices", "/first");
+        assertThat(sync(first, ",'headers':{'X-Api-Key':'k'}").once()).isTrue();
+        assertThat(sent).containsOnly("/first k", "/second k", "/third null");
+        assertThat(answered).containsOnly("200 null");
+
+        assertThat(sync(first, ",'headers':{'X-Api-Key':'hunter2\\n'}").once()).isFalse();
+        assertThat(passes.getLast().message()).contains("headers").doesNotContain("hunter2");
     }
 
     @Test
@@ -139,9 +217,9 @@ class SyncTest extends ApiContract {
                 DateTimeFormatter.RFC_1123_DATE_TIME.format(
                         ZonedDateTime.now(ZoneOffset.UTC).plusSeconds(1)));
         afterReply = () -> served = B.getBytes(UTF_8);
-        assertThat(pass(url())).isEqualTo(Result.WAITING);
         assertThat(pass(url())).isEqualTo(Result.UPLOADED);
         assertHolds(B);
+        assertThat(http.get(table).version()).isEqualTo(1);
     }
 
     @Test
@@ -196,10 +274,15 @@ class SyncTest extends ApiContract {
                     .doesNotContain("open");
 
             s3.delete("prices/_SUCCESS");
+            List<Duration> pauses = new ArrayList<>();
+            watched = time -> {
+                Thread.sleep(time);
+                pauses.add(time);
+            };
             assertThat(sync(prefix, ",'quiet_seconds':3600").once()).isFalse();
-            Installation.await(
-                    "it has been still",
-                    () -> sync(prefix, ",'quiet_seconds':1").once());
+            pauses.clear();
+            assertThat(sync(prefix, ",'quiet_seconds':1").once()).isTrue();
+            assertThat(pauses).containsExactly(Duration.ofSeconds(1));
             assertHolds(C);
         }
     }
@@ -279,11 +362,22 @@ class SyncTest extends ApiContract {
         answered.add((isHeld ? "304 " : "200 ") + exchange.getRequestHeaders().getFirst("Authorization"));
         try (exchange) {
             exchange.sendResponseHeaders(isHeld ? 304 : 200, isHeld ? -1 : body.length);
-            if (!isHeld) {
+            Runnable during = midway;
+            midway = null;
+            if (during != null) {
+                exchange.getResponseBody().write(body, 0, body.length - 1);
+                during.run();
+                exchange.getResponseBody().write(body, body.length - 1, 1);
+            } else if (!isHeld) {
                 exchange.getResponseBody().write(body, 0, cuts ? body.length - "b,1\n".length() : body.length);
                 exchange.getResponseBody().flush();
             }
         }
+    }
+
+    private void keepChanging() {
+        publish("sku,price\na,%1$d\nb,%1$d\n".formatted(changes.incrementAndGet()));
+        afterReply = this::keepChanging;
     }
 
     private void publish(String file) {
@@ -315,6 +409,7 @@ class SyncTest extends ApiContract {
                 _ -> bucket,
                 files,
                 labels,
+                time -> watched.take(time),
                 passes::add);
     }
 

@@ -1,0 +1,388 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.S3Server;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.client.UploadOptions;
+import almanac.engine.core.Sha256;
+import almanac.reference.KnownBug;
+import almanac.sync.Pass;
+import almanac.sync.Pass.Result;
+import almanac.sync.Sources;
+import almanac.sync.Spool;
+import almanac.sync.Sync;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * {@code almanac sync} on a real S3 server and a real web server, whose writers it catches at each of their steps. Only whole exports
+ * may commit, each once. Every pass is made by a new instance, and a pause between two looks is the writer's turn.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SyncWritersTest extends ApiContract {
+    private static final List<Integer> PARTS = List.of(0, 1, 2, 3);
+    private static final String HEADER = "sku,price\n";
+    private static final String QUIET = ",'quiet_seconds':20";
+
+    /** Each gives the same files with other validators. */
+    private static final String SITE = """
+            location /both/ { alias %1$s/; }
+            location /time/ { alias %1$s/; etag off; if_modified_since before; }
+            location /tag/ { alias %1$s/; add_header Last-Modified ""; }
+            location /none/ { alias %1$s/; etag off; add_header Last-Modified ""; }
+            location /link/ { root %1$s; if (-f %1$s/moved) { return 302 /both/second; } return 302 /both/first; }
+            """;
+
+    private final List<String> names = new CopyOnWriteArrayList<>();
+    private S3Server s3;
+    private Proxy nginx;
+    private Path site;
+    private Spool spool;
+    private Almanac almanac;
+    private Runnable turn = () -> {};
+
+    /** Files' times lie a day back, as if they were copied with their own. */
+    private Instant fileTime = Instant.now().minusSeconds(86_400);
+
+    @BeforeAll
+    void startServers(@TempDir Path folder) throws Exception {
+        site = Files.createDirectory(folder.resolve("site"));
+        spool = new Spool(Files.createDirectory(folder.resolve("spool")));
+        nginx = Proxy.webServer(Files.createDirectory(folder.resolve("nginx")), SITE.formatted(site));
+        s3 = S3Server.start(Files.createDirectory(folder.resolve("s3")));
+    }
+
+    @AfterAll
+    void stopServers() {
+        try (Proxy _ = nginx;
+                S3Server _ = s3) {}
+    }
+
+    @BeforeEach
+    void connect() {
+        almanac = Almanac.connect(http.node().toString(), http.token());
+        turn = () -> {};
+    }
+
+    @AfterEach
+    void disconnect() {
+        almanac.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"both,true", "both,false", "time,true", "time,false", "tag,true", "tag,false", "none,true", "none,false"
+    })
+    void fileThatIsWrittenInPlaceCommitsOnlyWhole(String validators, boolean truncates) {
+        for (String fields : List.of("", QUIET)) {
+            catchAtEachStep(url(validators), fields, /* stalls= */ false, night -> PARTS.stream()
+                    .<Runnable>map(part -> () -> write(
+                            tenantName,
+                            part == 0 ? 0 : HEADER.length() + part * rowsOf(night, 0).length(),
+                            (part == 0 ? HEADER : "") + rowsOf(night, part),
+                            truncates))
+                    .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"marker first,true", "marker last,true", "overwrites,true", "marker last,false", "no marker,false"})
+    void prefixThatIsWrittenAnewCommitsOnlyWhole(String writer, boolean stalls) {
+        catchAtEachStep(prefix(), stalls ? "" : QUIET, stalls, night -> {
+            List<Runnable> steps = new ArrayList<>();
+            if (!writer.equals("overwrites") && night > 1) {
+                PARTS.forEach(part -> steps.add(() -> s3.delete(key(part))));
+                if (!writer.equals("no marker")) {
+                    steps.add(writer.equals("marker first") ? 0 : steps.size(), () -> s3.delete(marker()));
+                }
+            }
+            PARTS.forEach(part -> steps.add(() -> s3.put(key(part), HEADER + rowsOf(night, part))));
+            if (!writer.equals("no marker")) {
+                steps.add(() -> s3.put(marker(), "night " + night));
+            }
+            return steps;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void exportThatNoPassSawWholeIsNotLoadedWhileItIsDeleted(boolean isFirstLoad) {
+        if (isFirstLoad) {
+            replace("", fileOf(1)).ok();
+        } else {
+            export(1);
+            pass(prefix(), "");
+        }
+        export(2);
+        Queue<Integer> left = new ArrayDeque<>(PARTS.reversed());
+        turn = () -> s3.delete(key(left.remove()));
+        turn.run();
+        Sync sync = sync(prefix(), "", new ArrayList<>());
+        assertThat(sync.once()).isFalse();
+        turn = () -> {};
+        assertThat(sync.once()).as("after the deletion has stopped").isFalse();
+        assertHolds(1);
+    }
+
+    @Test
+    void exportWhoseDeletionDiedAfterItsFirstPartIsNotLoaded() {
+        loadOneAndDeleteOfTheNext(0);
+        assertHolds(1);
+    }
+
+    @Test
+    @KnownBug("connect-2, sync-first-load-of-a-half-deleted-prefix")
+    void exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded() {
+        loadOneAndDeleteOfTheNext(3);
+        assertHolds(1);
+    }
+
+    @Test
+    void exportWithFewerFilesIsLoaded() {
+        export(1);
+        pass(prefix(), "");
+        PARTS.forEach(part -> s3.delete(key(part)));
+        s3.put(key(0), fileOf(2));
+        s3.put(marker(), "fewer");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(2);
+    }
+
+    @Test
+    void prefixWaitsForAFileThatIsStillBeingUploaded() {
+        PARTS.subList(0, 3).forEach(part -> s3.put(key(part), HEADER + rowsOf(1, part)));
+        String upload = s3.client()
+                .createMultipartUpload(request -> request.bucket(S3Server.BUCKET).key(key(3)))
+                .uploadId();
+        assertThat(pass(prefix(), ",'quiet_seconds':1")).isEqualTo(Result.WAITING);
+        s3.client()
+                .abortMultipartUpload(
+                        request -> request.bucket(S3Server.BUCKET).key(key(3)).uploadId(upload));
+        s3.put(key(3), HEADER + rowsOf(1, 3));
+        assertThat(pass(prefix(), ",'quiet_seconds':1")).isEqualTo(Result.UPLOADED);
+        assertHolds(1);
+    }
+
+    @Test
+    void mergeThatIsSavedWhileAPrefixIsWatchedStays() {
+        replace("", fileOf(1)).ok();
+        export(2);
+        turn = () -> http.post(table + "/merge", HEADER + "merged,1\n").ok();
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).contains("merged,1", "k00,102");
+    }
+
+    @Test
+    void deltaTableIsNotTakenForAnExport() {
+        s3.put(tenantName + "/_delta_log/0.json", "{}");
+        export(1);
+        assertThat(pass(prefix(), "")).isEqualTo(Result.FAILED);
+    }
+
+    @Test
+    void sameBytesUnderOtherNamesTagsTimesOrAddressesMakeNoVersion() {
+        export(1);
+        pass(prefix(), "");
+        for (int part : PARTS) {
+            s3.delete(key(part));
+            s3.put(key(part) + ".again", HEADER + rowsOf(1, part));
+        }
+        s3.put(marker(), "again");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UNCHANGED);
+
+        write(tenantName, 0, fileOf(2), true);
+        assertThat(pass(url("both") + "?signature=1", "")).isEqualTo(Result.UPLOADED);
+        write(tenantName, 0, fileOf(2), true);
+        s3.put(tenantName + ".csv", fileOf(2));
+        for (String from : List.of(
+                url("both") + "?signature=1", url("both") + "?signature=2", "s3://exports/" + tenantName + ".csv")) {
+            assertThat(pass(from, "")).as(from).isEqualTo(Result.UNCHANGED);
+        }
+        assertThat(http.get(table).version()).isEqualTo(2);
+    }
+
+    @Test
+    void fileThatIsPutBackWithItsOldTimeIsLoaded() {
+        write(tenantName, 0, fileOf(2), true);
+        pass(url("time"), "");
+        fileTime = fileTime.minusSeconds(3600);
+        write(tenantName, 0, fileOf(1), true);
+        assertThat(pass(url("time"), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(1);
+    }
+
+    @Test
+    void linkIsFollowedToAFileWithTheSameTagAndKeepsItsOwnEnding() {
+        write("first", 0, fileOf(1), true);
+        fileTime = fileTime.minusSeconds(1);
+        write("second", 0, fileOf(2), true);
+        String link = url("link") + ".tsv";
+        assertThat(List.of(pass(link, ""), pass(link, ""))).containsExactly(Result.UPLOADED, Result.UNCHANGED);
+        write("moved", 0, "", true);
+        assertThat(pass(link, "")).isEqualTo(Result.UPLOADED);
+        assertHolds(2);
+        assertThat(names.getLast()).endsWith(".tsv");
+    }
+
+    /** The tags are made here as release 0.3.0-preview made them. */
+    @Test
+    void tagsOfTheLastReleaseStillMatch() {
+        export(2);
+        List<S3Object> listed = s3.client()
+                .listObjectsV2(request -> request.bucket(S3Server.BUCKET).prefix(tenantName + "/"))
+                .contents();
+        storeTag(prefix(), identityOf(listed.subList(1, listed.size())) + " " + identityOf(listed.subList(0, 1)));
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UNCHANGED);
+
+        write(tenantName, 0, fileOf(2), true);
+        storeTag(url("both"), digest(fileOf(2)) + " Sat, 09 Jan 2027 06:00:00 GMT|\"5-5\"");
+        assertThat(pass(url("both"), "")).isEqualTo(Result.UNCHANGED);
+        assertHolds(1);
+    }
+
+    /**
+     * Each night a pass begins one step later.
+     *
+     * @param stalls whether the writer then stands still. If not, it takes a step at each pause
+     */
+    private void catchAtEachStep(String from, String fields, boolean stalls, IntFunction<List<Runnable>> writer) {
+        int night = http.get(table).status() == 404 ? 0 : (int) http.get(table).version();
+        for (int caughtAt = night == 0 ? 0 : 1; caughtAt < writer.apply(night + 1).size(); caughtAt++) {
+            Queue<Runnable> steps = new ArrayDeque<>(writer.apply(++night));
+            if (caughtAt > 0) {
+                IntStream.range(0, caughtAt).forEach(_ -> steps.remove().run());
+                turn = () -> Stream.ofNullable(stalls ? null : steps.poll()).forEach(Runnable::run);
+                boolean isLoaded = pass(from, fields) == Result.UPLOADED;
+                assertHolds(isLoaded ? night : night - 1);
+            }
+            steps.forEach(Runnable::run);
+            turn = () -> {};
+            // A server's time may hold a last pass back, but not one whose quiet time is too short for a second look.
+            assertThat(pass(from, fields.replace("20", "1"))).isIn(Result.UPLOADED, Result.UNCHANGED);
+            assertHolds(night);
+            assertThat(http.get(table).version()).isEqualTo(night);
+        }
+    }
+
+    private void loadOneAndDeleteOfTheNext(int part) {
+        export(1);
+        pass(prefix(), "");
+        export(2);
+        s3.delete(key(part));
+        pass(prefix(), "");
+    }
+
+    private void export(int night) {
+        PARTS.forEach(part -> s3.put(key(part), HEADER + rowsOf(night, part)));
+        s3.put(marker(), "night " + night);
+    }
+
+    private void write(String name, long offset, String text, boolean truncates) {
+        try (RandomAccessFile file = new RandomAccessFile(site.resolve(name).toFile(), "rw")) {
+            if (truncates) {
+                file.setLength(offset);
+            }
+            file.seek(offset);
+            file.write(text.getBytes(UTF_8));
+            fileTime = fileTime.plusSeconds(1);
+            Files.setLastModifiedTime(site.resolve(name), FileTime.from(fileTime));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void storeTag(String from, String stamp) {
+        almanac.table(tenantName, "prices")
+                .replace(
+                        Csv.of(fileOf(1)),
+                        UploadOptions.DEFAULT.source(UUID.randomUUID() + " " + digest(from) + " " + stamp));
+    }
+
+    private static String identityOf(List<S3Object> objects) {
+        return digest(objects.stream()
+                .map(object -> String.join(" ", object.eTag(), "" + object.size(), "" + object.lastModified(), object.key()))
+                .collect(Collectors.joining("\n")));
+    }
+
+    private static String digest(String text) {
+        return HexFormat.of().formatHex(Sha256.of(text), 0, 16);
+    }
+
+    private Result pass(String from, String fields) {
+        List<Pass> passes = new ArrayList<>();
+        sync(from, fields, passes).once();
+        return passes.getLast().result();
+    }
+
+    private Sync sync(String from, String fields, List<Pass> passes) {
+        String json = "{'sources':[{'table':'%s/prices','from':'%s'%s}]}".formatted(tenantName, from, fields);
+        return new Sync(
+                almanac,
+                Sources.parse(json.replace('\'', '"').getBytes(UTF_8)),
+                _ -> s3.client(),
+                spool,
+                (file, name) -> {
+                    names.add(name);
+                    return Csv.of(file);
+                },
+                _ -> turn.run(),
+                passes::add);
+    }
+
+    private String url(String kind) {
+        return "http://" + nginx.url().getAuthority() + "/" + kind + "/" + tenantName;
+    }
+
+    private String prefix() {
+        return "s3://exports/" + tenantName + "/";
+    }
+
+    private String key(int part) {
+        return tenantName + "/part-" + part + ".csv";
+    }
+
+    private String marker() {
+        return tenantName + "/_SUCCESS";
+    }
+
+    private static String rowsOf(int night, int part) {
+        return "k%1$d0,%2$d\nk%1$d1,%2$d\n".formatted(part, 100 + night);
+    }
+
+    private static String fileOf(int night) {
+        return PARTS.stream().map(part -> rowsOf(night, part)).collect(Collectors.joining("", HEADER, ""));
+    }
+
+    private void assertHolds(int night) {
+        assertThat(rows()).isEqualTo(fileOf(night).lines().skip(1).toList());
+    }
+}

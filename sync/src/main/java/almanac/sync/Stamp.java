@@ -1,0 +1,36 @@
+package almanac.sync;
+
+import java.util.UUID;
+
+/**
+ * What a source held. A table's tag is a random word, a digest of the source's address, and these two, with spaces between them.
+ *
+ * @param digest of the bytes, which alone tell whether a source has changed. Empty if it is unknown
+ * @param hint by which the {@link Origin} can tell that they haven't, without reading them. Empty if there is none
+ */
+record Stamp(String digest, String hint) {
+    static final Stamp NONE = new Stamp("", "");
+
+    private static final String DIGEST = "[0-9a-f]{32}";
+
+    /** A hint holds only at its own address. A digest holds anywhere, as after a signed URL was renewed. */
+    static Stamp in(String tag, String address) {
+        if (!tag.matches("[0-9a-f-]{36} " + DIGEST + " " + DIGEST + " .*")) {
+            return NONE;
+        }
+        String[] words = tag.split(" ", 4);
+        // For a bucket, release 0.3.0-preview stored only the hint's first two words.
+        Stamp stamp =
+                words[3].matches(DIGEST) ? new Stamp("", words[2] + " " + words[3]) : new Stamp(words[2], words[3]);
+        return words[1].equals(address) ? stamp : new Stamp(stamp.digest, "");
+    }
+
+    /** Never the same twice, so that files A, B and A are three uploads. */
+    String newTag(String address) {
+        return String.join(" ", UUID.randomUUID().toString(), address, digest, hint);
+    }
+
+    boolean hasBytesOf(Stamp other) {
+        return !digest.isEmpty() && digest.equals(other.digest);
+    }
+}
