@@ -63,7 +63,11 @@ final class Bucket {
     /** Those that are still being written, and so are in no listing. A reader may lack the right to ask, and then learns of none. */
     List<MultipartUpload> openUploads() {
         try {
-            return s3.listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(key)).uploads().stream()
+            return s3
+                    .listMultipartUploadsPaginator(
+                            request -> request.bucket(bucket).prefix(key))
+                    .uploads()
+                    .stream()
                     .limit(MAX_OBJECTS)
                     .toList();
         } catch (S3Exception refusal) {

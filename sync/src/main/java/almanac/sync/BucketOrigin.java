@@ -86,7 +86,8 @@ final class BucketOrigin implements Origin {
                 || listing.parts().stream()
                         .anyMatch(
                                 part -> part.lastModified().isAfter(marker.get().lastModified()))) {
-            return "the source has no new " + Listing.MARKER + " that is as late as its files. Have the export write one";
+            return "the source has no new " + Listing.MARKER
+                    + " that is as late as its files. Have the export write one";
         }
         // Jobs number their parts from 0 or 1, and delete them in the order of their names.
         boolean wasNumbered = known.firstNumber() == 0 || known.firstNumber() == 1;
@@ -142,14 +143,17 @@ final class BucketOrigin implements Origin {
             if (source.isPrefix()) {
                 // An upload that ends after this question shows in the listing after it.
                 if (!isMarked && isBeingWritten()) {
-                    throw new Unsettled("a file of the source is still being uploaded. If its writer has died, abort that multipart upload");
+                    throw new Unsettled(
+                            "a file of the source is still being uploaded. If its writer has died, abort that multipart upload");
                 }
                 requireSame();
             }
             List<S3Object> files = first.files();
             if (files.size() == 1) {
                 Path kept = spool.create();
-                return found(save(files.getFirst(), kept), List.of(new Part(files.getFirst().key(), () -> kept)));
+                return found(
+                        save(files.getFirst(), kept),
+                        List.of(new Part(files.getFirst().key(), () -> kept)));
             }
             List<String> digests = new ArrayList<>();
             List<Piece> pieces = new ArrayList<>();

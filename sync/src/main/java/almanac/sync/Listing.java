@@ -47,8 +47,7 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
     }
 
     Summary summary() {
-        return new Summary(
-                identityOf(files()), identityOf(marker().stream().toList()), parts().size(), firstNumber());
+        return new Summary(identityOf(files()), identityOf(marker().stream().toList()), parts().size(), firstNumber());
     }
 
     /** Names that start with a dot or an underscore are an export's notes. */

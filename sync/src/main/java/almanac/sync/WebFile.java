@@ -103,8 +103,8 @@ record WebFile(Source source, HttpClient client) {
         try {
             // URI.resolve would drop the file's name before a bare query.
             URI to = from.resolve((location.get().startsWith("?") ? from.getRawPath() : "") + location.get());
-            boolean isAsSafe = "https".equalsIgnoreCase(to.getScheme())
-                    || from.getScheme().equalsIgnoreCase(to.getScheme());
+            boolean isAsSafe =
+                    "https".equalsIgnoreCase(to.getScheme()) || from.getScheme().equalsIgnoreCase(to.getScheme());
             if (isAsSafe && to.getHost() != null) {
                 return to;
             }

@@ -38,7 +38,10 @@ public final class SyncCommand extends ClientCommand {
     @Parameters(paramLabel = "FILE", description = "The sources, as JSON: see docs/use/sync.md.")
     Path file = Path.of("sources.json");
 
-    @Option(names = "--once", description = "Make one pass, and exit with 0 only if every table is current. It waits while a changed source is watched.")
+    @Option(
+            names = "--once",
+            description =
+                    "Make one pass, and exit with 0 only if every table is current. It waits while a changed source is watched.")
     boolean once;
 
     @Option(

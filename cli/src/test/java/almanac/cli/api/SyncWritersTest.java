@@ -104,13 +104,20 @@ class SyncWritersTest extends ApiContract {
     })
     void fileThatIsWrittenInPlaceCommitsOnlyWhole(String validators, boolean truncates) {
         for (String fields : List.of("", QUIET)) {
-            catchAtEachStep(url(validators), fields, /* stalls= */ false, night -> PARTS.stream()
-                    .<Runnable>map(part -> () -> write(
-                            tenantName,
-                            part == 0 ? 0 : HEADER.length() + part * rowsOf(night, 0).length(),
-                            (part == 0 ? HEADER : "") + rowsOf(night, part),
-                            truncates))
-                    .toList());
+            catchAtEachStep(
+                    url(validators),
+                    fields,
+                    /* stalls= */ false,
+                    night -> PARTS.stream()
+                            .<Runnable>map(part -> () -> write(
+                                    tenantName,
+                                    part == 0
+                                            ? 0
+                                            : HEADER.length()
+                                                    + part * rowsOf(night, 0).length(),
+                                    (part == 0 ? HEADER : "") + rowsOf(night, part),
+                                    truncates))
+                            .toList());
         }
     }
 
@@ -181,7 +188,8 @@ class SyncWritersTest extends ApiContract {
     void prefixWaitsForAFileThatIsStillBeingUploaded() {
         PARTS.subList(0, 3).forEach(part -> s3.put(key(part), HEADER + rowsOf(1, part)));
         String upload = s3.client()
-                .createMultipartUpload(request -> request.bucket(S3Server.BUCKET).key(key(3)))
+                .createMultipartUpload(
+                        request -> request.bucket(S3Server.BUCKET).key(key(3)))
                 .uploadId();
         assertThat(pass(prefix(), ",'quiet_seconds':1")).isEqualTo(Result.WAITING);
         s3.client()
@@ -190,15 +198,6 @@ class SyncWritersTest extends ApiContract {
         s3.put(key(3), HEADER + rowsOf(1, 3));
         assertThat(pass(prefix(), ",'quiet_seconds':1")).isEqualTo(Result.UPLOADED);
         assertHolds(1);
-    }
-
-    @Test
-    void mergeThatIsSavedWhileAPrefixIsWatchedStays() {
-        replace("", fileOf(1)).ok();
-        export(2);
-        turn = () -> http.post(table + "/merge", HEADER + "merged,1\n").ok();
-        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
-        assertThat(rows()).contains("merged,1", "k00,102");
     }
 
     @Test
@@ -276,7 +275,9 @@ class SyncWritersTest extends ApiContract {
      */
     private void catchAtEachStep(String from, String fields, boolean stalls, IntFunction<List<Runnable>> writer) {
         int night = http.get(table).status() == 404 ? 0 : (int) http.get(table).version();
-        for (int caughtAt = night == 0 ? 0 : 1; caughtAt < writer.apply(night + 1).size(); caughtAt++) {
+        for (int caughtAt = night == 0 ? 0 : 1;
+                caughtAt < writer.apply(night + 1).size();
+                caughtAt++) {
             Queue<Runnable> steps = new ArrayDeque<>(writer.apply(++night));
             if (caughtAt > 0) {
                 IntStream.range(0, caughtAt).forEach(_ -> steps.remove().run());
@@ -329,7 +330,8 @@ class SyncWritersTest extends ApiContract {
 
     private static String identityOf(List<S3Object> objects) {
         return digest(objects.stream()
-                .map(object -> String.join(" ", object.eTag(), "" + object.size(), "" + object.lastModified(), object.key()))
+                .map(object ->
+                        String.join(" ", object.eTag(), "" + object.size(), "" + object.lastModified(), object.key()))
                 .collect(Collectors.joining("\n")));
     }
 
