@@ -7,6 +7,7 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.engine.members.Requests;
 import almanac.server.backup.Backup;
@@ -68,6 +69,27 @@ class StoreRemovalTest {
 
         assertThat(almanac.run("cluster remove --dir data store-4").err()).contains("cluster remove --lost store-4");
         Installation.signal("-CONT", leaver);
+        almanac.ok("cluster remove --dir data store-4");
+
+        assertRemovedWithNoLoss();
+    }
+
+    @Test
+    void plainRemovalOfADeadNodeGivesUpNoReplica() throws Exception {
+        uploadWithoutTheFirst();
+        cluster.kill("store-4");
+        loseADisk();
+        cluster.launch("store-1");
+
+        Process removal = almanac.start("cluster remove --dir data store-4").process();
+        try (ClusterCalls calls = new ClusterCalls(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            Installation.await("it is leaving", () -> !calls.welcome().members().isRemaining("store-4"));
+            assertThat(calls.welcome().members().find("store-4").map(Membership.Entry::state))
+                    .contains(Membership.State.LEAVING);
+        } finally {
+            removal.destroyForcibly().waitFor();
+        }
+        cluster.launch("store-4");
         almanac.ok("cluster remove --dir data store-4");
 
         assertRemovedWithNoLoss();

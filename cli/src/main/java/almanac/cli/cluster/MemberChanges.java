@@ -126,7 +126,7 @@ public final class MemberChanges implements AutoCloseable {
     /**
      * Returns once the node is out of the cluster, and stops it. It may be dead already. Its folder stays.
      *
-     * @param isLost the operator's word that a store node is gone for good. One that is down when its removal begins is too
+     * @param isLost the operator's word that a store node is gone for good. Nothing else gives up its disk
      */
     public void remove(String id, boolean isLost) throws IOException, InterruptedException {
         ClusterConfig cluster = members();
@@ -138,8 +138,7 @@ public final class MemberChanges implements AutoCloseable {
         String id = node.id();
         watch.doWithout(node);
         if (before.find(id).isPresent()) {
-            calls.request(
-                    new Requests.Remove(id, isLost || (before.isRemaining(id) && !Ports.isListening(node)), force));
+            calls.request(new Requests.Remove(id, isLost, force));
             await(
                     id + " has left",
                     node.has(Role.STORE) ? Set.of(id, Wait.STORES) : Set.of(id),
@@ -165,7 +164,7 @@ public final class MemberChanges implements AutoCloseable {
         }
         for (NodeConfig node : processes.readFile().under(members).nodes()) {
             if (members.isLeaving(node.id())) {
-                remove(node, members, force && onlyChanged && !machines.runsHere(node) && !Ports.isListening(node));
+                remove(node, members, false);
             }
         }
         List<NodeConfig> restarted = restart.roll(inService());

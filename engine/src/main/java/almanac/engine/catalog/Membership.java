@@ -18,9 +18,39 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises with each change
  * @param voters the pointer nodes that should vote. Those that do are in the Raft log, and follow one at a time
  * @param retired the ids of removed nodes, which are never used again
+ * @param replicated the roles whose data has at some time been on {@link #FEWEST} nodes. Null in a record of format 4
  */
-public record Membership(long epoch, List<Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {
+public record Membership(
+        long epoch,
+        List<Entry> nodes,
+        List<String> voters,
+        StoreEpoch stores,
+        List<String> retired,
+        @Nullable List<Role> replicated) {
     public static final Family<Membership> FAMILY = Family.of("members", Membership.class);
+
+    /** Of pointer or store nodes, to go on after the loss of one. */
+    public static final int FEWEST = 3;
+
+    public Membership {
+        List<Role> roles = new ArrayList<>();
+        for (Role role : List.of(Role.POINTER, Role.STORE)) {
+            int holders = role == Role.POINTER ? voters.size() : stores.list().size();
+            long members = nodes.stream().filter(node -> node.has(role)).count();
+            // An older record doesn't say which roles its removed nodes had.
+            boolean wasBefore = replicated != null
+                    ? replicated.contains(role)
+                    : members > 1 && members + retired.size() >= FEWEST && (holders > 1 || !retired.isEmpty());
+            if (wasBefore || holders >= FEWEST) {
+                roles.add(role);
+            }
+        }
+        replicated = List.copyOf(roles);
+    }
+
+    public Membership(long epoch, List<Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {
+        this(epoch, nodes, voters, stores, retired, List.of());
+    }
 
     public enum State {
         STAYING,
@@ -90,6 +120,10 @@ public record Membership(long epoch, List<Entry> nodes, List<String> voters, Sto
         return find(id).filter(Entry::isLeaving).isPresent();
     }
 
+    public boolean hasReplicated(Role role) {
+        return replicated != null && replicated.contains(role);
+    }
+
     public String zoneOf(String id) {
         return find(id).map(node -> node.member().zone()).orElse("");
     }
@@ -98,15 +132,15 @@ public record Membership(long epoch, List<Entry> nodes, List<String> voters, Sto
     public Membership with(Entry node) {
         List<Entry> next = new ArrayList<>(nodes);
         find(node.id()).ifPresentOrElse(old -> next.set(next.indexOf(old), node), () -> next.add(node));
-        return new Membership(epoch + 1, next, voters, stores, retired);
+        return new Membership(epoch + 1, next, voters, stores, retired, replicated);
     }
 
     public Membership withVoters(List<String> next) {
-        return new Membership(epoch + 1, nodes, next, stores, retired);
+        return new Membership(epoch + 1, nodes, next, stores, retired, replicated);
     }
 
     public Membership withStores(StoreEpoch next) {
-        return new Membership(epoch + 1, nodes, voters, next, retired);
+        return new Membership(epoch + 1, nodes, voters, next, retired, replicated);
     }
 
     public Membership without(String id) {
@@ -115,7 +149,8 @@ public record Membership(long epoch, List<Entry> nodes, List<String> voters, Sto
                 nodes.stream().filter(node -> !node.id().equals(id)).toList(),
                 voters,
                 stores,
-                Stream.concat(retired.stream(), Stream.of(id)).toList());
+                Stream.concat(retired.stream(), Stream.of(id)).toList(),
+                replicated);
     }
 
     /** For a cold start at that revision, which is above every epoch so far, even those of swaps that were lost. */
@@ -125,6 +160,7 @@ public record Membership(long epoch, List<Entry> nodes, List<String> voters, Sto
                 nodes,
                 voters,
                 new StoreEpoch(revision, revision, stores.list(), stores.former(), stores.away(), stores.lost()),
-                retired);
+                retired,
+                replicated);
     }
 }

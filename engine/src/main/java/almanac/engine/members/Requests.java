@@ -14,6 +14,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.StoreEpoch;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashSet;
 import java.util.List;
@@ -49,9 +50,6 @@ public final class Requests {
     /** The serving nodes that a rolling restart has yet to stop, the next first. Refused if no node could stand in for one. */
     @JsonTypeName("restart-nodes")
     public record Restart(List<String> ids) implements Request {}
-
-    /** Of pointer or store nodes, to survive the loss of one. */
-    private static final int FEWEST = 3;
 
     private final Node node;
     private final Catalog catalog;
@@ -106,8 +104,11 @@ public final class Requests {
     }
 
     private Membership drain(Drain drain, Membership now, Transaction transaction) {
+        return drain(drain, now, survey.ask(now.nodes()).keySet(), transaction);
+    }
+
+    private Membership drain(Drain drain, Membership now, Set<String> running, Transaction transaction) {
         Entry member = find(now, drain.id());
-        Set<String> running = survey.ask(now.nodes()).keySet();
         // A node that is down does no work that would end with it.
         boolean isRunning = running.contains(member.id());
         for (Role role : member.member().roles()) {
@@ -155,17 +156,12 @@ public final class Requests {
         }
         Entry member = find(now, remove.id());
         if (!member.isLeaving()) {
-            for (Role role : List.of(Role.STORE, Role.POINTER)) {
-                long staying = now.remaining(role).stream()
-                        .filter(other -> other.state() == State.STAYING)
-                        .count();
-                if (member.has(role) && member.state() == State.STAYING && staying <= FEWEST && !remove.force()) {
-                    throw ErrorCode.CONFLICT.because(
-                            "With fewer than %d %s nodes the cluster won't survive the loss of one. Add another first, or add --force."
-                                    .formatted(FEWEST, role.label()));
-                }
+            Set<String> running = survey.ask(now.nodes()).keySet();
+            if (!remove.force()) {
+                requireEnoughBeside(member, Role.STORE, now, running);
+                requireEnoughBeside(member, Role.POINTER, now, running);
             }
-            var _ = drain(new Drain(member.id(), remove.force()), now, transaction);
+            var _ = drain(new Drain(member.id(), remove.force()), now, running, transaction);
         }
         Membership next =
                 now.with(member.in(remove.lost() || member.state() == State.LOST ? State.LOST : State.LEAVING));
@@ -173,6 +169,31 @@ public final class Requests {
             requireEveryObject(next);
         }
         return next;
+    }
+
+    /** Another node counts if it holds the data, or runs and so can take it. The plans wait for it either way. */
+    private static void requireEnoughBeside(Entry leaver, Role role, Membership now, Set<String> running) {
+        List<String> holders = role == Role.POINTER
+                ? now.voters()
+                : StoreEpoch.idsIn(now.stores().list());
+        List<String> others = now.remaining(role).stream()
+                .map(Entry::id)
+                .filter(id -> !id.equals(leaver.id()))
+                .toList();
+        List<String> idle = others.stream()
+                .filter(id -> !holders.contains(id) && !running.contains(id))
+                .toList();
+        if (leaver.has(role) && others.size() - idle.size() < Membership.FEWEST) {
+            throw ErrorCode.CONFLICT.because(
+                    "With fewer than %d %s nodes the cluster won't survive the loss of one. %s"
+                            .formatted(
+                                    Membership.FEWEST,
+                                    role.label(),
+                                    idle.isEmpty()
+                                            ? "Add another first, or add --force."
+                                            : "The nodes " + idle
+                                                    + " don't count, since they hold no data and aren't running. Start them first, or add others."));
+        }
     }
 
     private static void requireEveryObject(Membership next) {

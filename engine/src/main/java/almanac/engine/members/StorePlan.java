@@ -93,11 +93,19 @@ record StorePlan(Membership membership, Survey survey) {
     private boolean mayChangeTo(List<String> wanted) {
         StoreEpoch now = membership.stores();
         return !wanted.isEmpty()
+                && wanted.size() >= floor()
                 && wanted.stream().allMatch(survey::isUp)
                 && now.isCoveredBy(atHand())
                 && (now.former().isEmpty()
                         || !wanted.containsAll(listed())
                         || listed().stream().anyMatch(this::isFull));
+    }
+
+    /** The list gets shorter than three only as far as forced removals have left fewer members. */
+    private int floor() {
+        return Math.min(
+                Math.min(Membership.FEWEST, listed().size()),
+                membership.remaining(Role.STORE).size());
     }
 
     private Set<String> atHand() {
@@ -125,6 +133,13 @@ record StorePlan(Membership membership, Survey survey) {
                         Wait.SPARES,
                         "Too few other store nodes have room to replace " + id + ". Start it, or add one.",
                         true)));
+        if (now.list().size() == 1 && membership.hasReplicated(Role.STORE)) {
+            waits.add(new Wait(
+                    Wait.SPARES,
+                    "Only %s holds the objects, so the loss of its disk would lose them. Start or add other store nodes."
+                            .formatted(listed().getFirst()),
+                    true));
+        }
         if (!now.isSettled() || !entriesOf(wanted).equals(now.list())) {
             waits.add(
                     new Wait(Wait.STORES, "Objects have yet to move to the stores " + entriesOf(wanted) + ".", false));
@@ -140,6 +155,13 @@ record StorePlan(Membership membership, Survey survey) {
                 .filter(id -> !survey.isUp(id))
                 .forEach(id ->
                         obstacles.add("The stores can't change while " + id + " is down. Start it, or remove it."));
+        if (wanted.size() < floor()) {
+            obstacles.add("Too few store nodes run to take the objects over. Start %s, or add others."
+                    .formatted(membership.remaining(Role.STORE).stream()
+                            .map(Entry::id)
+                            .filter(id -> !wanted.contains(id))
+                            .toList()));
+        }
         Set<String> atHand = atHand();
         if (!now.isCoveredBy(atHand)) {
             obstacles.add("Objects may lie only on %s. Start them, with empty folders if their disks are lost."

@@ -27,14 +27,15 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
         List<String> dead = those(id -> leaving.contains(id)
                 ? !survey.isUp(id)
                 : survey.isOverdue(id) && (spares.isEmpty() ? mayShrink() : !wantsMore(staying, target, spares)));
-        if (!dead.isEmpty()) {
+        if (!dead.isEmpty() && voters.size() > Math.min(Membership.FEWEST - 1, target)) {
             return without(dead.getFirst());
         }
         if (wantsMore(staying, target, spares)) {
             return with(spares.getFirst());
         }
         if (!leaving.isEmpty()) {
-            return without(leaving.getFirst());
+            // A sound voter waits for its successor.
+            return voters.size() > Math.min(Membership.FEWEST, target) ? without(leaving.getFirst()) : voters;
         }
         if (voters.size() > target) {
             return without(leastNeeded());
@@ -53,7 +54,7 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
                     new Wait(Wait.VOTERS, "The voters are changing from " + voters + " to " + next + ".", false));
         }
         Stream<String> stuck = those(id -> !membership.isRemaining(id) || survey.isOverdue(id)).stream();
-        return Stream.concat(stuck, unreplaced())
+        Stream<Wait> waits = Stream.concat(stuck, unreplaced())
                 .map(id -> membership.isRemaining(id)
                         ? new Wait(
                                 Wait.SPARES,
@@ -62,8 +63,18 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
                         : new Wait(
                                 id,
                                 id + " keeps its vote, since too few other pointer nodes are running. Start them.",
-                                true))
-                .toList();
+                                true));
+        return Stream.concat(waits, soleVoter()).toList();
+    }
+
+    private Stream<Wait> soleVoter() {
+        return voters.size() == 1 && membership.hasReplicated(Role.POINTER)
+                ? Stream.of(new Wait(
+                        Wait.SPARES,
+                        "Only %s votes, so the loss of its disk would lose saved writes. Start or add other pointer nodes, and let them vote."
+                                .formatted(voters.getFirst()),
+                        true))
+                : Stream.of();
     }
 
     /**
@@ -82,12 +93,19 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
     }
 
     private int target() {
-        return policy.votersAmong(membership.remaining(Role.POINTER).size());
+        int members = membership.remaining(Role.POINTER).size();
+        return members == 2 && needsTwo() ? members : policy.votersAmong(members);
+    }
+
+    /** Two voters go on after no more losses than one, but they lose nothing with one disk. */
+    private boolean needsTwo() {
+        return membership.hasReplicated(Role.POINTER) && policy.voters() != 1;
     }
 
     /** An even number survives no more losses than the odd one below it, so it is only passed through, unless it is set. */
-    private static boolean wantsMore(int staying, int target, List<String> spares) {
-        return staying < target && spares.size() >= (staying % 2 == 0 || staying + 1 == target ? 1 : 2);
+    private boolean wantsMore(int staying, int target, List<String> spares) {
+        boolean oneIsEnough = staying % 2 == 0 || staying + 1 == target || (staying == 1 && needsTwo());
+        return staying < target && spares.size() >= (oneIsEnough ? 1 : 2);
     }
 
     /** Those in the zone with the fewest voters come first. */

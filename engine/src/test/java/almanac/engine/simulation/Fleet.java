@@ -11,6 +11,7 @@ import almanac.engine.members.Checkup;
 import almanac.engine.members.Enrolment;
 import almanac.engine.members.Policy;
 import almanac.engine.members.Reconciler;
+import almanac.engine.members.Requests;
 import almanac.engine.node.Node;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
@@ -118,6 +119,15 @@ final class Fleet {
         Machine machine = new Machine(cluster, member(node));
         keepers.put(machine.id, machine);
         machine.start();
+    }
+
+    /** It is a member, and has yet to be started. */
+    void register(String node) {
+        Machine machine = new Machine(cluster, member(node));
+        machine.start();
+        machine.crash();
+        keepers.put(machine.id, machine);
+        request(new Requests.Add(entry(machine.member)));
     }
 
     <R> R request(Call<R> request) {

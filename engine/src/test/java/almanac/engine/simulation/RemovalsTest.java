@@ -1,136 +1,214 @@
 package almanac.engine.simulation;
 
-import static almanac.engine.simulation.Scene.TABLE;
-import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.core.Caller;
-import almanac.engine.core.EditPolicy;
-import almanac.engine.core.Encoding;
-import almanac.engine.core.Settings;
-import almanac.engine.history.History;
-import almanac.engine.port.Body;
-import almanac.engine.protocol.UploadResult;
-import almanac.reference.KnownBug;
-import java.util.stream.IntStream;
+import almanac.engine.catalog.Membership;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.members.Policy;
+import almanac.engine.members.Reconciler;
+import almanac.engine.members.Requests;
+import almanac.engine.members.Wait;
+import almanac.engine.port.StoreEpoch;
+import almanac.reference.Seeds;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code max_removed_percent} sets the file as it was sent against the file at its base, however either is stored. */
+/** No removal leaves the data on one disk, unless it is forced, and the status then says so. */
 class RemovalsTest {
-    private static final String OLD = "x".repeat(40);
-    private static final String DELETING = "mode=merge&delete_column=gone&allow_shrink=true";
+    private static final long LONG_MILLIS = 2 * Fleet.REPLACE_AFTER_MILLIS;
 
-    @ParameterizedTest
-    @CsvSource({"20,false", "1000,false", "1000,true"})
-    void keysThatLaterMergesNameStillCount(int rows, boolean isAlike) {
-        Scene.aged(scene -> {
-            guarded(scene, rows, 5);
-            Scene.OpenUpload replace = scene.open("", file(rows * 9 / 10, isAlike ? OLD : "new"));
-            scene.replace("mode=merge", lines("id,a", rows * 9 / 10, rows - 1, ",merged"));
-            scene.replace(DELETING, lines("id,a,gone", rows - 1, rows, ",,1"));
-            scene.replace("mode=merge", lines("id,a", rows, rows + 3, ",added"));
+    @Test
+    void replacedVoterOfThreeIsRemovedOnlyByForceAndBothOthersStillVote() {
+        play((_, fleet) -> {
+            fleet.crash("pointer-3");
+            fleet.pass(LONG_MILLIS);
+            assertRefused(fleet, "pointer-3");
 
-            assertRemoves(replace::finish, rows / 10, rows);
+            force(fleet, "pointer-3");
+            assertThat(fleet.voters).containsExactly("pointer-1", "pointer-2");
+            assertThat(waits(fleet)).isEmpty();
         });
     }
 
     @ParameterizedTest
-    @CsvSource({"20,false", "1000,false", "1000,true"})
-    void keysThatLaterMergesAddDoNotCount(int rows, boolean isAlike) {
-        Scene.aged(scene -> {
-            guarded(scene, rows, 0);
-            Scene.OpenUpload replace = scene.open("", file(rows, isAlike ? OLD : "new"));
-            scene.replace("mode=merge", lines("id,a", rows, rows + 3, ",added"));
+    @ValueSource(strings = {"store", "pointer"})
+    void nodeThatNeverRanIsNoSuccessor(String role) {
+        play((_, fleet) -> {
+            fleet.register(role + "-4");
+            fleet.register(role + "-5");
+            assertRefused(fleet, role + "-1");
+        });
+    }
 
-            replace.finish();
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "pointer"})
+    void leaverWaitsForASuccessorThatDiesAfterTheRequest(String role) {
+        play((_, fleet) -> {
+            fleet.isLeaderless = true;
+            fleet.add(role + "-4");
+            fleet.pass(3000);
+            fleet.request(new Requests.Remove(role + "-1", false, false));
+            fleet.crash(role + "-4");
+            fleet.pass(5000);
+            fleet.isLeaderless = false;
+            fleet.pass(LONG_MILLIS);
 
-            assertThat(scene.rows()).hasSize(rows + 3);
+            assertThat(Stream.concat(fleet.voters.stream(), fleet.listed().stream()))
+                    .contains(role + "-1");
+            assertThat(waits(fleet)).anyMatch(text -> text.contains("Start"));
+
+            fleet.start(role + "-4");
+            fleet.await("it is retired", () -> fleet.membership().retired().contains(role + "-1"));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "pointer"})
+    void lastOfThreeIsNeverCalledWell(String role) {
+        play((_, fleet) -> {
+            force(fleet, role + "-3");
+            force(fleet, role + "-2");
+            assertThat(waits(fleet)).singleElement().asString().contains("Only " + role + "-1");
+        });
+    }
+
+    /** The members as format 4 stored them. */
+    record Earlier(
+            long epoch, List<Membership.Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {}
+
+    @Test
+    void soleVoterThatAnEarlierReleaseLeftGetsItsSpareBack() {
+        play((scene, fleet) -> {
+            fleet.crash("pointer-3");
+            Membership now = fleet.membership().without("pointer-3");
+            fleet.voters = List.of("pointer-1");
+            Membership left = Membership.FAMILY
+                    .decoder()
+                    .apply(Cbor.encode(
+                            new Earlier(now.epoch(), now.nodes(), fleet.voters, now.stores(), now.retired())));
+            scene.call(engine -> engine.node()
+                    .catalog()
+                    .swap(new Transaction().replace(engine.node().catalog().read(Membership.FAMILY, ""), left)));
+
+            fleet.await("both vote", () -> fleet.voters.size() == 2);
         });
     }
 
     @Test
-    void fileThatLacksFewOfTheMergedKeysPassesAfterItsBaseHasLeftTheHistory() {
-        assertPassesOnceItsBaseHasExpired(930, 965);
+    void withoutForceOnlyALostVoterTakesARoleBelowThree() {
+        Seeds.fixed(0, 5).andFresh(2).play(seed -> play((scene, fleet) -> new Story(scene, fleet, seed).play()));
     }
 
-    @Test
-    @KnownBug("removals-after-the-base-expired")
-    void soDoesOneThatLacksManyKeysWhichTheMergesAdded() {
-        assertPassesOnceItsBaseHasExpired(1000, 995);
+    private static final class Story {
+        private static final int STEPS = 25;
+
+        private final Fleet fleet;
+        private final Dice dice;
+        private final Set<String> haveCrashed = new TreeSet<>();
+        private final Set<String> flaws = new TreeSet<>();
+        private List<String> voters;
+        private int added = 3;
+
+        Story(Scene scene, Fleet fleet, long seed) {
+            this.fleet = fleet;
+            this.dice = new Dice(seed);
+            this.voters = fleet.voters;
+            scene.cluster.pointers.watch(_ -> check(fleet.membership()));
+        }
+
+        void play() {
+            for (int step = 0; step < STEPS; step++) {
+                step(dice.oneOf("pointer", "store"));
+                fleet.term++;
+                fleet.pass(dice.chance(0.1) ? LONG_MILLIS : 500L * dice.below(8));
+            }
+            fleet.keepers.keySet().stream().filter(id -> !runs(id)).forEach(fleet::start);
+            fleet.await(
+                    "all removals have ended",
+                    () -> fleet.voters.size() >= 3
+                            && fleet.membership().nodes().stream().noneMatch(Membership.Entry::isLeaving));
+            assertThat(flaws).isEmpty();
+        }
+
+        private void step(String role) {
+            String id = dice.among(fleet.membership().nodes().stream()
+                    .map(Membership.Entry::id)
+                    .filter(each -> each.startsWith(role))
+                    .toList());
+            switch (dice.below(7)) {
+                case 0 -> fleet.add(role + "-" + ++added);
+                case 1 -> fleet.register(role + "-" + ++added);
+                case 2, 3 -> crashOrStart(id);
+                default -> {
+                    try {
+                        fleet.request(new Requests.Remove(id, false, false));
+                    } catch (AlmanacException refusal) {
+                        assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);
+                    }
+                }
+            }
+        }
+
+        /** The voters keep a majority, or nobody could be asked. */
+        private void crashOrStart(String id) {
+            if (!runs(id)) {
+                fleet.start(id);
+            } else if (Stream.of(fleet.voters, voters)
+                    .allMatch(each -> each.stream()
+                                    .filter(voter -> runs(voter) && !voter.equals(id))
+                                    .count()
+                            > each.size() / 2)) {
+                haveCrashed.add(id);
+                fleet.crash(id);
+            }
+        }
+
+        private boolean runs(String id) {
+            return fleet.keepers.get(id).life.isAlive();
+        }
+
+        private void check(Membership now) {
+            boolean dropsASoundVoter =
+                    voters.stream().anyMatch(id -> !now.voters().contains(id) && !haveCrashed.contains(id));
+            if (now.stores().list().size() < 3 || now.voters().size() < (dropsASoundVoter ? 3 : 2)) {
+                flaws.add(now.voters() + " after " + voters + ", and "
+                        + now.stores().list());
+            }
+            voters = now.voters();
+        }
     }
 
-    private static void assertPassesOnceItsBaseHasExpired(int firstMerged, int rowsLeft) {
-        Scene.nightly(scene -> {
-            guarded(scene, 1000, 5);
-            long base = scene.snapshot().version();
-            Scene.OpenUpload replace = scene.open("", file(960, "new"));
-            scene.replace("mode=merge", lines("id,a", firstMerged, firstMerged + 35, ",merged"));
-            do {
-                scene.outside.sleep(1000);
-                scene.put("k1", "a=later");
-            } while (scene.call(
-                    engine -> new History(engine.node()).recorded(engine.node().table(TABLE), base) != null));
-
-            replace.finish();
-
-            assertThat(scene.rows()).hasSize(rowsLeft);
-        });
+    private static void assertRefused(Fleet fleet, String id) {
+        Scene.assertRefused(ErrorCode.CONFLICT, () -> fleet.request(new Requests.Remove(id, false, false)));
     }
 
-    @Test
-    void repeatedRowThatAMergeThenRemovesWasSentAllTheSame() {
-        Scene.aged(scene -> {
-            guarded(scene, 1000, 0);
-            Ask ask = scene.upload(TABLE, "", file(1000, OLD));
-            Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
-            long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
-                    .upload();
-            scene.call(engine ->
-                    engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, body, Encoding.PLAIN));
-            scene.replace(DELETING, lines("id,a,gone", 500, 503, ",,1"));
-
-            UploadResult result = scene.call(engine -> {
-                engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
-                return engine.builder().parts().awaitResult(TABLE, id);
-            });
-
-            assertThat(result.rows()).isEqualTo(1000);
-            assertThat(scene.rows()).hasSize(997);
-        });
+    private static void force(Fleet fleet, String id) {
+        fleet.request(new Requests.Remove(id, false, true));
+        fleet.await(id + " is retired", () -> fleet.membership().retired().contains(id));
+        fleet.pass(10_000);
     }
 
-    @Test
-    void largeFileIsCountedOnlyIfItComesNearTheLimit() {
-        Scene.withSizes(
-                new Settings.Sizes(1000, 1000, 1 << 18, 1 << 20, 1 << 18, 1 << 19, 1 << 20, 20), 10_000, scene -> {
-                    scene.auditor.stop();
-                    guarded(scene, 110_000, 10);
-
-                    assertRemoves(() -> scene.replace("", lines("id,a", 11_001, 121_001, ",new")), 11_001, 110_000);
-                    assertThat(scene.replace("", lines("id,a", 1000, 111_000, ",new"))
-                                    .changes())
-                            .isNull();
-                });
+    private static List<String> waits(Fleet fleet) {
+        return fleet.request(new Reconciler.AskOutlook()).waits().stream()
+                .map(Wait::text)
+                .toList();
     }
 
-    private static void guarded(Scene scene, int rows, double percent) {
-        scene.replace("", file(rows, OLD));
-        EditPolicy policy = new EditPolicy(null, null, null, percent, null, null);
-        scene.call(engine -> engine.tables().configure(TABLE, new Caller("", "guard"), null, null, policy));
-        scene.outside.sleep(200);
-    }
-
-    private static String[] lines(String header, int from, int to, String cells) {
-        return Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row -> "k" + row + cells))
-                .toArray(String[]::new);
-    }
-
-    private static void assertRemoves(Runnable upload, int removed, int of) {
-        assertThatThrownBy(upload::run)
-                .hasMessageContaining("take out " + removed + " of the previous one's " + of + " ");
+    private static void play(BiConsumer<Scene, Fleet> script) {
+        Scene.largeForADay(scene -> script.accept(
+                scene,
+                new Fleet(
+                        scene,
+                        new Policy(0, Fleet.REPLACE_AFTER_MILLIS),
+                        List.of("pointer-1", "pointer-2", "pointer-3", "store-1", "store-2", "store-3"))));
     }
 }
