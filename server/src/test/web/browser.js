@@ -124,6 +124,15 @@ export async function dropFile(fileName, content) {
 }
 
 /**
+ * Drops a file on a table that exists, and says that it is no export.
+ * @type {typeof dropFile}
+ */
+export async function dropWholeFile(fileName, content) {
+  await dropFile(fileName, content);
+  await button("No, replace the table with it").click();
+}
+
+/**
  * Holds requests back until the function that it gives is called.
  * @param {RegExp} url
  * @param {string} [method] of the only requests to hold back

@@ -12,6 +12,7 @@ import {
   colleagueSets,
   download,
   dropFile,
+  dropWholeFile,
   HOSTS,
   name,
   numberedRows,
@@ -160,7 +161,7 @@ export function everyday() {
     await button("Export").click();
     assert.match((await download()).text, /,'=1\+1\n$/);
 
-    await dropFile("markup.csv", csv.replace("bold", "new"));
+    await dropWholeFile("markup.csv", csv.replace("bold", "new"));
     await button("Take the file's values instead").click();
     await see("<b>new</b>");
     assert.equal(await elements.count(), 0);
@@ -171,7 +172,10 @@ export function everyday() {
     await colleagueSets("web-1", { tier: "fixed" });
     await colleagueSets("web-2", { team: "by hand" });
     const rowsBefore = await storedRows();
-    await dropFile("nightly.csv.gz", gzipSync("host,team,tier\nweb-1,core,gold\nweb-2,edge,silver\nweb-4,new,gold\n"));
+    await dropWholeFile(
+      "nightly.csv.gz",
+      gzipSync("host,team,tier\nweb-1,core,gold\nweb-2,edge,silver\nweb-4,new,gold\n"),
+    );
     await see("What will change");
     assert.deepEqual(await page.locator(".tile").allTextContents(), [
       "3 in the file",
@@ -203,7 +207,7 @@ export function everyday() {
     await openTable();
     await colleagueSets("web-1", { tier: "fixed" });
     await colleagueSets("web-2", { team: "by hand" });
-    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
     await see("1 edited row clashes with this file. The edit will be kept.");
     await button(`Replace ${name}`).click();
     await see("1 edited row clashed with this file. The edit was kept.");
@@ -267,7 +271,7 @@ export function everyday() {
     const rows = Array.from({ length: 100 }, (_, index) => `k${index},v\n`).join("");
     await openTable(`key,old\n${rows}`);
     await colleagueSets("k1", { old: "fixed" });
-    await dropFile("few.csv", "key,new\nk1,v\n");
+    await dropWholeFile("few.csv", "key,new\nk1,v\n");
     await button("Rename a column").first().click();
     await page.getByLabel("Column in the table").selectOption("old");
     await page.getByLabel("Its name in the file").fill("new");
@@ -286,7 +290,7 @@ export function everyday() {
     await cluster.call("POST", `${table}/replace`, "key,value\na,1\n");
     await cluster.call("PATCH", table, { allow_shrink: true, max_removed_percent: 10 });
     await openTable("key,value\na,1\nb,2\n");
-    await dropFile("few.csv", "key,value\na,1\n");
+    await dropWholeFile("few.csv", "key,value\na,1\n");
     await button("The file is whole").click();
     await button(`Replace ${name}`).click();
     await see("Uploaded 1 row");
@@ -303,7 +307,7 @@ export function everyday() {
     await see("Settings saved");
     const { settings } = await cluster.call("GET", table);
     assert.deepEqual([settings.on_clash, settings.settle_hours, settings.allow_shrink], ["refuse", 0.5, true]);
-    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
     await button("Keep the edits").click();
     await see("The edit will be kept.");
   });
@@ -383,7 +387,7 @@ export function everyday() {
   it("saves its own export as edits, and shows both values of a conflict", async () => {
     await openTable();
     await colleagueSets("web-1", { tier: "theirs" });
-    await dropFile(`old-${name}.v1.csv`, HOSTS);
+    await dropWholeFile(`old-${name}.v1.csv`, HOSTS);
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1.csv`, HOSTS.replaceAll("core", "another tenant's"));
     await button("No, replace the table with it").click();
@@ -402,7 +406,7 @@ export function everyday() {
   it("merges a file of changed rows, and counts them in the history", async () => {
     await openTable();
     await dropFile("changes.csv", "host,team,tier,gone\nweb-1,,,true\nweb-4,core,tin,\n");
-    await see("The upload stopped");
+    await see("Was this file made from");
     await page.getByLabel("Only the rows that changed").check();
     await page.getByLabel("Column that marks deleted rows").fill("gone");
     await button("Preview changes").click();
@@ -416,7 +420,7 @@ export function everyday() {
   it("overwrites only the edits that its preview counted", async () => {
     await openTable();
     await colleagueSets("web-1", { tier: "previewed" });
-    await dropFile("truth.csv", HOSTS);
+    await dropWholeFile("truth.csv", HOSTS);
     await see("What will change");
     await page.getByLabel("The file is the whole truth").check();
     await button("Preview changes").click();
@@ -462,6 +466,7 @@ export function everyday() {
       const path = join(cluster.dir, `${header}.csv`);
       writeFileSync(path, `${header}\n${rows}`);
       await page.locator("input[type=file]").setInputFiles(path);
+      await button("No, replace the table with it").click();
     };
     await choose("host,team,level");
     await button("Change the table's columns").waitFor();

@@ -1,20 +1,27 @@
 // An export that comes back changes what its user changed, and nothing else.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { it } from "node:test";
+import { gzipSync } from "node:zlib";
 import {
   button,
   cluster,
   colleagueSets,
   download,
   dropFile,
+  dropWholeFile,
   HOSTS,
   name,
   openTable,
   page,
   see,
+  storedRow,
   storedRows,
   table,
+  visit,
+  writeToken,
 } from "./browser.js";
 
 const PHONES = "id,name,phone\n1,Ann,+44 20 7946 0001\n@bob,Bob,-\n3,Cy,=1+1\n";
@@ -42,7 +49,9 @@ export function returnedExports() {
     await button("Export").click();
     const { fileName, text } = await download();
     await dropFile(fileName, text.replace("Ann", "Anna"));
-    await page.getByRole("button", { name: /^(Save as edits of|Replace) / }).click();
+    await yes().click();
+    await button("Keep the apostrophes").click();
+    await commit().click();
     await see("Rows against version 1: 0 added, 1 changed, 0 removed.");
     assert.deepEqual(await storedRows(), ["1,Anna,+44 20 7946 0001", "3,Cy,=1+1", "@bob,Bob,-"]);
   });
@@ -50,7 +59,7 @@ export function returnedExports() {
   it("ends no edit for a file that only has an export's name", async () => {
     await openTable();
     await colleagueSets("web-3", { tier: "fixed" });
-    await dropFile(`${name}.v2.csv`, HOSTS.replaceAll("core", "edge"));
+    await dropWholeFile(`${name}.v2.csv`, HOSTS.replaceAll("core", "edge"));
     await button(`Replace ${name}`).click();
     await see("Uploaded 3 rows");
     assert.deepEqual(await storedRows(), ["web-1,edge,gold", "web-2,edge,silver", "web-3,search,fixed"]);
@@ -96,6 +105,7 @@ export function returnedExports() {
     await openTable();
     await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
     await dropFile(`${name}.v1.csv`, HOSTS.replace("gold", "mine"));
+    await yes().click();
     await page.getByRole("row", { name: /both changed it web-1 core theirs mine/ }).waitFor();
   });
 
@@ -111,17 +121,84 @@ export function returnedExports() {
     assert.match(await question(), /export of version 1\?/);
   });
 
-  it("warns that a cell which is put back stays as it was saved, and blames nobody for the user's own change", async () => {
+  /** @param {string} text of the export of version 1 */
+  async function dropChanged(text) {
+    await dropFile(`${name}.v1.csv`, text);
+    await yes().click();
+  }
+
+  for (const [answer, rows] of Object.entries({
+    "Yes, change them back now": ["web-1,core,gold", "web-2,core,silver", "web-3,theirs,tin"],
+    "No, keep what was saved": ["web-1,core,typo", "web-3,theirs,tin", "web-4,new,lead"],
+  })) {
+    it(`asks about what is changed back in an export's second round, and obeys “${answer}”`, async () => {
+      await openTable();
+      await cluster.call("POST", `${table}/replace?as_edits=true&base=1`, HOSTS.replace("search", "theirs"));
+      await dropChanged(HOSTS.replace("gold", "typo").replace("web-2,core,silver", "web-4,new,lead"));
+      await commit().click();
+      await see("Saved the changes as version 3");
+      await dropChanged(HOSTS.replace("bronze", "tin"));
+      await see("Did you change 3 rows back?");
+      await button(answer).click();
+      await commit().click();
+      await see("Saved the changes as version");
+      assert.deepEqual(await storedRows(), rows);
+    });
+  }
+
+  it("blames nobody for a conflict with the user's own first round", async () => {
     await openTable();
-    await dropFile(`${name}.v1.csv`, HOSTS.replace("gold", "typo"));
-    await button(`Save as edits of ${name}`).click();
+    await dropChanged(HOSTS.replace("gold", "typo"));
+    await commit().click();
     await see("Saved the changes as version 2");
-    await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
-    await button("Yes, save my changes as edits").click();
-    await see("To change a cell back, export the table again.");
-    await dropFile(`${name}.v1.csv`, HOSTS.replace("gold", "corrected"));
-    await button("Yes, save my changes as edits").click();
+    await dropChanged(HOSTS.replace("gold", "corrected"));
     await see("1 row that you changed has also changed in the table");
+  });
+
+  it("advises a new export once the old one's version has left the history", async () => {
+    await openTable();
+    for (const tier of ["a", "b", "c", "d", "e"])
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("silver", tier));
+    await dropChanged(HOSTS.replace("gold", "mine"));
+    await see("Export the table again, and make your changes in the new file.");
+    assert.equal(await button("Try again").count(), 0);
+    await button("Export again").click();
+    await button("Download").waitFor();
+  });
+
+  it("saves a renamed export of an unchanged table as edits, which outlast the next file", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await see("fixed");
+    await dropFile("mine.csv", (await exported()).text.replace("fixed", "better").replace("bronze", "mine"));
+    await question();
+    await page.getByLabel("It was exported at").selectOption("2");
+    await yes().click();
+    await commit().click();
+    await see("Saved the changes as version 3");
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    assert.deepEqual(await storedRows(), ["web-1,core,better", "web-2,core,silver", "web-3,search,mine"]);
+  });
+
+  it("sends no file before its user has said what it is, whatever other option they set", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
+    await dropFile("mine.csv", HOSTS.replace("bronze", "mine"));
+    await question();
+    await page.getByText("File options").click();
+    await page.getByLabel("Expected rows").fill("3");
+    await page.keyboard.press("Enter");
+    await question();
+    assert.equal(await button("Upload without a preview").count(), 0);
+  });
+
+  it("leaves the table's settings for clashes in force for a file that is no export", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await cluster.call("PATCH", table, { on_clash: "file" });
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await dropWholeFile(`${name}.v1.csv`, HOSTS.replace("gold", "tin"));
+    await see("The file's value will be taken.");
   });
 
   for (const [how, file] of [
@@ -132,8 +209,10 @@ export function returnedExports() {
       await openTable();
       const { text } = await exported();
       await cluster.call("POST", `${table}/${how}`, file);
+      await see("theirs");
       await dropFile("mine.csv", text.replace("bronze", "mine"));
-      assert.match(await question(), /has been uploaded since/);
+      await see("has been uploaded since");
+      await page.getByLabel("It was exported at").selectOption("1");
       await yes().click();
       await commit().click();
       await see("Saved the changes as version 3");
@@ -143,7 +222,8 @@ export function returnedExports() {
     it(`says that a file from elsewhere takes back a colleague's ${how}`, async () => {
       await openTable();
       await cluster.call("POST", `${table}/${how}`, file);
-      await dropFile("mine.csv", HOSTS.replace("bronze", "mine"));
+      await see("theirs");
+      await dropWholeFile("mine.csv", HOSTS.replace("bronze", "mine"));
       await commit().waitFor();
       assert.match(await page.locator(".stage").innerText(), /takes back what the upload of version 2 changed/);
       await button("It is an export that I changed").click();
@@ -155,15 +235,29 @@ export function returnedExports() {
     });
   }
 
-  it("asks about a renamed export if a colleague's upload comes after its preview", async () => {
+  it("keeps a colleague's upload that comes after a renamed export's preview", async () => {
     await openTable();
     await dropFile("mine.csv", (await exported()).text.replace("bronze", "mine"));
+    await question();
+    await yes().click();
     await commit().waitFor();
     await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
     await commit().click();
     await button("Upload anyway").click();
-    await yes().or(page.locator("h2.done")).waitFor();
+    await page.locator("h2.done").waitFor();
     assert.equal((await storedRows())[0], "web-1,core,theirs");
+  });
+
+  it("doesn't take a colleague's export for the one that this browser made", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
+    await see("theirs");
+    await exported();
+    await colleagueSets("web-2", { tier: "later" });
+    await see("later");
+    await dropFile("mine.csv", HOSTS.replace("bronze", "mine"));
+    await question();
+    assert.equal(await page.getByLabel("It was exported at").inputValue(), "");
   });
 
   it("doesn't guess which of two exports a renamed file was", async () => {
@@ -182,6 +276,7 @@ export function returnedExports() {
     renamed: (_, text) => dropFile("phones.csv", text),
     "renamed, in another browser": (_, text) => forgetExports().then(() => dropFile("phones.csv", text)),
     "under its own name": dropFile,
+    zipped: (_, text) => dropFile("phones.csv.gz", gzipSync(text)),
     "as Windows-1252": (fileName, text) => dropFile(fileName, Buffer.from(text.slice(1), "latin1")),
     "as UTF-16, in another browser": (_, text) =>
       forgetExports().then(() => dropFile("phones.txt", Buffer.from(text, "utf16le"))),
@@ -192,8 +287,8 @@ export function returnedExports() {
       const { fileName, text } = await exported();
       await bringBack(fileName, text.replace("Ann", "Änn").replace("Bob", "Rob"));
       await question();
-      if (how.endsWith("in another browser")) await page.getByLabel("It was exported at").selectOption("1");
       await yes().click();
+      await button("Remove the apostrophes").click();
       if (how === "as Windows-1252") await button("Read as Windows-1252").click();
       await commit().click();
       await see("0 added, 2 changed, 0 removed.");
@@ -213,4 +308,36 @@ export function returnedExports() {
       assert.deepEqual(await storedRows(), ["1,Ann,+44 20 7946 0002", "3,Zoë d'Or,=1+1", "@bob,Bob,-"]);
     });
   }
+
+  it("removes only the apostrophes that the export added", async () => {
+    await openTable(`id,note\n'=a,say '-' twice\n=a,"5'-0"" x,'@y"\nb,'''+1\nc,é'＝ ＠d\n`);
+    const rows = await storedRows();
+    await dropWholeFile("back.csv", (await exported()).text);
+    await button("Remove the apostrophes").click();
+    await commit().click();
+    await see("Uploaded 4 rows");
+    assert.deepEqual(await storedRows(), rows);
+  });
+
+  it("finds an apostrophe at the end of a large file for a new table", async () => {
+    await visit(`#/tenants/acme/${name}/upload`, writeToken);
+    const path = join(cluster.dir, "late.csv");
+    const rows = Array.from({ length: 340 }, (_, index) => `k${index},${"v".repeat(100_000)}\n`);
+    writeFileSync(path, `id,phone\n${rows.join("")}'@last,'+44 20\n`);
+    await button("Choose a file").waitFor();
+    await page.locator("input[type=file]").setInputFiles(path);
+    await button("Remove the apostrophes")
+      .or(button(`Create ${name}`))
+      .click();
+    await button(`Create ${name}`).click();
+    await see("Uploaded 341 rows");
+    assert.deepEqual(await storedRow("@last"), { id: "@last", phone: "+44 20" });
+  });
+
+  it("says so if it can't search a zipped file for apostrophes", async () => {
+    await openTable();
+    await dropWholeFile("two.csv.gz", Buffer.concat([gzipSync(HOSTS), gzipSync("web-4,core,'-\n")]));
+    await button("Upload it as it is").or(button("Keep the apostrophes")).click();
+    await see("4 in the file");
+  });
 }

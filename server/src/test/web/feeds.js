@@ -39,6 +39,23 @@ export function feeds() {
     assert.equal((await storedRows())[0], "web-1,core,trial");
   });
 
+  it("lets an edit that was given a deadline on the page run to its end", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await colleagueSets("web-1", { tier: "trial" });
+    await visit(`#/tenants/acme/${name}/edits`, writeToken);
+    // The shortest time on offer is an hour, so only that number is changed on the way.
+    await page.route(/\/edits$/, (route) =>
+      route.continue({ postData: route.request().postData()?.replace('"expires_in":3600', '"expires_in":1') }),
+    );
+    await button("Expire web-1").click();
+    await page.getByLabel("They end").selectOption("3600");
+    await button("Save").click();
+    await see("Kept the edits");
+    await tab("Rows");
+    await page.getByRole("gridcell", { name: "gold", exact: true }).waitFor({ timeout: 90_000 });
+    assert.equal(await heldEdit(), undefined);
+  });
+
   it("asks for how long to keep a clash that was to expire", async () => {
     await cluster.call("POST", `${table}/replace`, HOSTS);
     await cluster.call("PUT", `${table}/rows/web-1?expires_in=86400`, { team: "core", tier: "trial" });

@@ -47,6 +47,25 @@ export function finding() {
     assert.equal(await page.getByRole("gridcell", { name: /^v777/ }).count(), 11);
   });
 
+  it("finds a word that a colleague saves after it was searched for in vain", async () => {
+    await openTable(numberedRows(1500));
+    await find("novel");
+    await see("No row holds “novel”");
+    await colleagueSets("k7", { value: "a Novel one" });
+    await cell("a Novel one").waitFor();
+    await cluster.call("POST", `${table}/merge`, "key,value\nk8,novel too\n");
+    await cell("novel too").waitFor();
+  });
+
+  for (const rows of [3, 1500]) {
+    it(`finds a value that was pasted with a space after it, among ${rows} rows`, async () => {
+      await openTable(`${numberedRows(rows)}other,needle\n`);
+      await find("needle ");
+      await see(/^1 row$/);
+      await cell("needle").waitFor();
+    });
+  }
+
   it("shows a key's row at once, and the other rows that hold it when asked", async () => {
     await openTable(`${numberedRows(1500)}other,see k1234\n`);
     await find("k1234");

@@ -19,6 +19,7 @@ import {
   tab,
   table,
   typeInto,
+  UNAVAILABLE,
   untilAllIsSent,
   visit,
   writeToken,
@@ -32,15 +33,22 @@ export function held() {
     return edits.map(({ key, columns }) => `${key}:${columns}`).sort();
   }
 
+  /** @param {string} difference that the page must name first */
+  async function undoAnyway(difference) {
+    await see(difference);
+    await button("Undo it anyway").click();
+  }
+
   /**
    * @param {string} text that the cell shows
    * @param {number} version which the edit makes
    */
-  async function editAndUndo(text, version) {
+  async function editAndUndo(text, version, isExact = true) {
     await typeInto(text, "slip");
     await press("Enter");
     await see(`Saved as version ${version}`);
     await press("Control+z");
+    if (!isExact) await undoAnyway("is saved as a new edit");
     await see(`Saved as version ${version + 1}`);
   }
 
@@ -48,11 +56,12 @@ export function held() {
    * @param {string} key
    * @param {number} version which the deletion makes
    */
-  async function deleteAndUndo(key, version) {
+  async function deleteAndUndo(key, version, isExact = true) {
     await button(`Delete ${key}`).click();
     await button("Delete").click();
     await see(`Deleted in version ${version}`);
     await press("Control+z");
+    if (!isExact) await undoAnyway("is saved as a new edit");
     await see(`Added in version ${version + 1}`);
   }
 
@@ -92,6 +101,7 @@ export function held() {
       await see("Saved as version 2");
       await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core,gold\n", line));
       await press("Control+z");
+      if (cells) await undoAnyway("is saved as a new edit");
       await see("Saved as version 4");
       assert.equal((await storedRows())[0], row);
       assert.equal((await heldCells()).join(), cells);
@@ -105,8 +115,43 @@ export function held() {
     await see("Saved as version 2");
     await page.route("**/edits", (route) => colleagueSets("web-1", { team: "theirs" }).then(() => route.continue()));
     await press("Control+z");
+    await undoAnyway("is saved as a new edit");
     await see("Saved as version 4");
     assert.equal((await storedRows())[0], "web-1,theirs,gold");
+  });
+
+  for (const slip of ["an edit", "a deletion"]) {
+    it(`brings a row's deadline back once ${slip} is undone`, async () => {
+      await openTable();
+      await cluster.call("PUT", `${table}/rows/web-1?expires_in=3600`, { team: "trial", tier: "gold" });
+      const deadline = async () => Date.parse((await cluster.call("GET", `${table}/edits`)).edits[0].expires);
+      const before = await deadline();
+      await cell("trial").waitFor();
+      await (slip === "an edit" ? editAndUndo("gold", 3) : deleteAndUndo("web-1", 3));
+      assert.equal((await storedRows())[0], "web-1,trial,gold");
+      assert.ok(Math.abs((await deadline()) - before) < 60_000);
+    });
+  }
+
+  it("asks before an undo ends the clash of the row's other edit, and writes nothing on Cancel", async () => {
+    await openTable();
+    await colleagueSets("web-1", { team: "fixed" });
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,edge"));
+    await page.locator("td.clash").waitFor();
+    await typeInto("gold", "slip");
+    await press("Enter");
+    await see("Saved as version 4");
+    await press("Control+z");
+    await see("clash with the last file ends");
+    await button("Cancel").click();
+    await untilAllIsSent();
+    assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
+  });
+
+  it("asks before an undo holds the old value, since no builder said what was held", async () => {
+    await openTable();
+    await page.route(/\/edits\/lookup$/, (route) => route.fulfill(UNAVAILABLE));
+    await editAndUndo("gold", 2, false);
   });
 
   for (const [match, key] of [
@@ -172,7 +217,7 @@ export function held() {
         await putOverFile();
         await cluster.call("POST", `${table}/replace?allow_schema_change=true`, `id,team,tier\n${inFile},core,gold\n`);
         await visit(`#/tenants/acme/${name}`, writeToken);
-        await (slip === "an edit" ? editAndUndo("gold", 4) : deleteAndUndo(own, 4));
+        await (slip === "an edit" ? editAndUndo("gold", 4, false) : deleteAndUndo(own, 4, false));
         assert.deepEqual(await storedRows(), [`${own},fixed,gold`]);
         assert.equal((await cluster.call("GET", `${table}/edits`)).edits[0].put, true);
       });

@@ -6,7 +6,7 @@ import {
   button,
   cluster,
   colleagueSets,
-  dropFile,
+  dropWholeFile,
   HOSTS,
   openTable,
   page,
@@ -141,7 +141,7 @@ export function history() {
     for (const tier of ["tin", "lead", "zinc", "iron"])
       await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", tier));
     await openTable();
-    await dropFile("nightly.csv", HOSTS.replace("silver", "brass"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("silver", "brass"));
     await see("What will change");
     assert.match(await page.locator(".stage").innerText(), /Version 2 will expire/);
   });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { button, dropFile, HOSTS, name, openTable, page, press, see, storedRow, typeInto } from "./browser.js";
+import { button, dropWholeFile, HOSTS, name, openTable, page, press, see, storedRow, typeInto } from "./browser.js";
 
 const POLL = /\/uploads\/\w+$/;
 const PATCH = /\/row\?key=web-1$/;
@@ -49,7 +49,7 @@ export function proxies() {
    */
   async function upload(url, ...replies) {
     await openTable();
-    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
     await see("What will change");
     await replaceReplies(url, ...replies);
     await button(`Replace ${name}`).press("Enter");

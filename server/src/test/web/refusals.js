@@ -7,6 +7,7 @@ import {
   cluster,
   colleagueSets,
   dropFile,
+  dropWholeFile,
   HOSTS,
   name,
   openTable,
@@ -75,7 +76,7 @@ export function refusals() {
     await cluster.call("PATCH", table, { settle_hours: 0 });
     await colleagueSets("web-1", { tier: "tin" });
     await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "tin"));
-    await dropFile("nightly.csv", HOSTS.replace("gold", "lead"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "lead"));
     await button(`Replace ${name}`).click();
     await page.getByRole("row", { name: "moved on web-1 core tin lead" }).waitFor();
   });
@@ -83,7 +84,7 @@ export function refusals() {
   it("shows both values of a clash before the upload, and once after it", async () => {
     await openTable();
     await colleagueSets("web-1", { tier: "mine" });
-    await dropFile("nightly.csv", HOSTS.replace("gold", "theirs"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "theirs"));
     const clash = page.getByRole("row", { name: "web-1 tier mine theirs" });
     await clash.waitFor();
     await button(`Replace ${name}`).click();
@@ -92,6 +93,30 @@ export function refusals() {
     await page.getByText("Loading…").waitFor({ state: "detached" });
     assert.equal(await page.getByRole("row", { name: "web-1" }).count(), 1);
     assert.equal((await storedRows())[0], "web-1,core,mine");
+  });
+
+  it("counts each edited row once, and marks the cell that was kept", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "mine" });
+    await colleagueSets("web-2", { tier: "fixed" });
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "theirs").replace("web-2,core", "web-2,edge"));
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 3 rows");
+    assert.deepEqual(await page.locator(".fates .badge").allInnerTexts(), ["1 kept", "1 clashed"]);
+    await page.getByRole("row", { name: "kept web-2 core edge fixed as edited" }).waitFor();
+  });
+
+  it("previews a new table in the file's order of columns", async () => {
+    await dropForNewTable("sku,zone,2027,area\na,b,c,d\n");
+    await see("What will change");
+    assert.deepEqual(await page.locator(".stage th").allTextContents(), ["Change", "sku", "zone", "2027", "area"]);
+  });
+
+  it("advises no other key for a table that exists", async () => {
+    await openTable();
+    await dropWholeFile("nightly.csv", `${HOSTS}web-1,core,tin\n`);
+    assert.match(await said(), /Keep the last of each key/);
+    assert.doesNotMatch(await said(), /Key columns/);
   });
 
   it("offers a restore if an undo would remove an edited column", async () => {
@@ -124,7 +149,7 @@ export function refusals() {
   it("cancels an upload that no builder takes", async () => {
     await openTable();
     await page.route(/\/uploads\?/, (route) => route.fulfill(UNAVAILABLE));
-    await dropFile("nightly.csv", HOSTS);
+    await dropWholeFile("nightly.csv", HOSTS);
     await see("Trying again");
     await button("Cancel").click();
     await see("Cancelled. The table is unchanged.");

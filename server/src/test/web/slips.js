@@ -8,6 +8,7 @@ import {
   cluster,
   colleagueSets,
   dropFile,
+  dropWholeFile,
   HOSTS,
   holdBack,
   name,
@@ -38,7 +39,7 @@ export function slips() {
 
   it("lets no double click reach the button that takes the first one's place", async () => {
     await openTable();
-    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
     const box = await button(`Replace ${name}`).boundingBox();
     assert.ok(box);
     const { promise: held, resolve: release } = deferred();
@@ -281,7 +282,7 @@ export function slips() {
 
   it("takes only Cancel while it checks that a preview is current, and then commits nothing", async () => {
     await openTable();
-    await dropFile("wrong.csv", HOSTS.replace("gold", "wrong"));
+    await dropWholeFile("wrong.csv", HOSTS.replace("gold", "wrong"));
     await see("What will change");
     const release = await holdBack(new RegExp(`/${name}$`));
     try {
@@ -314,7 +315,7 @@ export function slips() {
 
   it("asks before it commits a preview that has gone stale, and again after each upload", async () => {
     await openTable();
-    await dropFile("mine.csv", HOSTS.replace("gold", "mine"));
+    await dropWholeFile("mine.csv", HOSTS.replace("gold", "mine"));
     await see("What will change");
     await colleagueSets("web-2", { tier: "edited" });
     await button(`Replace ${name}`).click();
@@ -371,7 +372,7 @@ export function slips() {
         Object(window).sendsTo(url);
       XMLHttpRequest.prototype.setRequestHeader = XMLHttpRequest.prototype.send = () => {};
     });
-    await dropFile("nightly.csv", HOSTS);
+    await dropWholeFile("nightly.csv", HOSTS);
     const path = (await sending).replace("/parts/1", "");
     await page.reload();
     while ((await cluster.call("GET", path)).state !== "aborted") await setTimeout(50);

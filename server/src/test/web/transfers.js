@@ -9,6 +9,7 @@ import {
   cluster,
   download,
   dropFile,
+  dropWholeFile,
   HOSTS,
   name,
   openTable,
@@ -54,6 +55,7 @@ export function transfers() {
       await page
         .locator("input[type=file]")
         .setInputFiles({ name: "big.csv", mimeType: "text/csv", buffer: Buffer.from(`key,value\n${rows}`) });
+      await button("No, replace the table with it").click();
       await see("5,000 in the file");
       assert.equal(cuts, 3);
       cuts = 0;
@@ -71,7 +73,7 @@ export function transfers() {
     await button("Export").click();
     const { text } = await download();
     assert.equal(text, "\uFEFFcity,note\nMalmö,東京\n");
-    await dropFile("back.csv", text);
+    await dropWholeFile("back.csv", text);
     await see("No row would change.");
   });
 

@@ -216,6 +216,19 @@ export function typing() {
     assert.deepEqual(await storedRow("web-4"), { host: "web-4", team: "a\r\nb", tier: "c\nd" });
   });
 
+  it("spreads a pasted row over a new row's cells, and refuses one that doesn't fit", async () => {
+    await openTable();
+    await button("Add row").click();
+    await paste("a\tb\tc\td\r\n");
+    await see("These are 4 cells, but the row has room for 3 from here.");
+    await paste("a\tb\tc\r\nd\te\tf\r\n");
+    await see("These are several rows.");
+    await paste('web-4\t"two\nlines\tand ""more"""\t5" disk\r\n');
+    await press("Enter");
+    await see("Added in version 2");
+    assert.deepEqual(await storedRow("web-4"), { host: "web-4", team: 'two\nlines\tand "more"', tier: '5" disk' });
+  });
+
   it("takes Backspace for emptying the cell, and deletes no row for a value that is typed after Delete", async () => {
     await openTable();
     await cell("silver").click();

@@ -5,9 +5,10 @@ import { brief, briefPair, cellOf } from "./format.js";
 
 /**
  * @param {RowChange[]} changes
- * @param {{labels?: Content[], order?: string[]}} options a label for each change, and the columns that come first
+ * @param {{labels?: Content[], held?: string[][], order?: string[]}} options for each change a label and the columns
+ *   that edits hold, and the columns that come first
  */
-export function changesTable(changes, { labels = changes.map(labelOf), order = [] } = {}) {
+export function changesTable(changes, { labels = changes.map(labelOf), held = [], order = [] } = {}) {
   const present = new Set(
     changes.flatMap(({ before, after }) => [...Object.keys(after ?? {}), ...Object.keys(before ?? {})]),
   );
@@ -22,7 +23,10 @@ export function changesTable(changes, { labels = changes.map(labelOf), order = [
       index,
       labels[index],
       element(change.after ? "strong" : "del", {}, brief(change.key)),
-      ...columns.map((column) => cellChange(change, column)),
+      ...columns.map((column) => [
+        cellChange(change, column),
+        held[index]?.includes(column) && [" ", badge("as edited", "good")],
+      ]),
     ),
   );
   return plainTable(["Change", keyColumn ?? "Key", ...columns], lines);

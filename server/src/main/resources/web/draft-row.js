@@ -5,6 +5,7 @@ import { focusOn } from "./focus.js";
 import { keyColumnsOf } from "./keys.js";
 import { State, state } from "./store.js";
 import { TextBox } from "./text-box.js";
+import { toastError } from "./toasts.js";
 
 /**
  * @typedef {{key: KeyColumns, columns: string[]}} Shape
@@ -12,6 +13,20 @@ import { TextBox } from "./text-box.js";
  */
 
 const isTouched = (/** @type {Draft} */ { boxes }) => boxes.some((box) => box.isChanged());
+
+/**
+ * @param {string} text as a spreadsheet copies it
+ * @returns {string[] | null} null if it has several rows
+ */
+function copiedCells(text) {
+  const line = text.replace(/\r?\n$/, "");
+  const cells = [...`\t${line}`.matchAll(/\t(?:"((?:[^"]|"")*)"(?=\t|$)|[^\t]*)/g)].map(([whole, quoted]) =>
+    quoted && /[\t\r\n"]/.test(quoted)
+      ? { cell: quoted.replaceAll('""', '"') }
+      : { cell: whole.slice(1), isPlain: true },
+  );
+  return cells.some(({ cell, isPlain }) => isPlain && /[\r\n]/.test(cell)) ? null : cells.map(({ cell }) => cell);
+}
 
 export class Drafts extends State {
   /** @type {Draft[]} */
@@ -62,6 +77,27 @@ export class Drafts extends State {
     draft.isSaving = false;
   }
 
+  /**
+   * A spreadsheet copies a row's cells with tabs between them.
+   * @param {Draft} draft
+   * @param {number} index of the field
+   * @param {ClipboardEvent} event
+   */
+  #onPaste(draft, index, event) {
+    const text = event.clipboardData?.getData("text/plain") ?? "";
+    if (draft.isSaving || !text.includes("\t")) return;
+    const cells = copiedCells(text);
+    const room = draft.boxes.length - index;
+    // A single cell that holds a tab is copied in quotes, and a line may end in empty cells.
+    const fits = cells?.slice(room).every((cell) => cell === "");
+    event.preventDefault();
+    event.stopPropagation();
+    if (!cells) return toastError("These are several rows. Paste one at a time, or upload them as a file.");
+    if (!fits) return toastError(`These are ${cells.length} cells, but the row has room for ${room} from here.`);
+    draft.boxes = draft.boxes.map((box, at) => (cells[at - index] === undefined ? box : box.with(cells[at - index])));
+    focusOn(`.draft:nth-last-child(${this.all.length - this.all.indexOf(draft)}) td:nth-child(${index + 1}) textarea`);
+  }
+
   /** @param {Draft} draft */
   #remove(draft) {
     this.all = this.all.filter((other) => other !== draft);
@@ -99,7 +135,7 @@ export class Drafts extends State {
     const cells = shape.columns.map((column, index) =>
       element(
         "td",
-        {},
+        { onPasteCapture: (event) => this.#onPaste(draft, index, event) },
         isOutdated && element("small", {}, column),
         boxes[index].draw({
           "aria-label": `New ${column}`,

@@ -4,6 +4,7 @@ import { readPage } from "./api.js";
 import { changesTable } from "./changes.js";
 import { actions, badge, element, pager, remark, whenLoaded } from "./dom.js";
 import { count, number } from "./format.js";
+import { marksOf } from "./held-edits.js";
 import { Paged } from "./latest.js";
 
 const EDITS_PER_PAGE = 100;
@@ -21,9 +22,14 @@ const FATES = {
   },
 };
 
-/** @param {UploadResult} result */
-export function editCounts(result) {
-  const { rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten, settled_edits: settled } = result;
+/**
+ * @param {UploadResult} result
+ * @param {Query} [options] with them, the clashes have a list of their own
+ */
+export function editCounts(result, options) {
+  // The API counts an edit that has won its clash as kept too.
+  const kept = result.kept_edits - (options && options.on_clash !== "file" ? result.clashes : 0);
+  const { rebased_edits: rebased, overwritten_edits: overwritten, settled_edits: settled } = result;
   const items = Object.entries({ rebased, kept, clash: result.clashes, overwritten, settled })
     .filter(([, rows]) => rows > 0)
     .map(([fate, rows]) => {
@@ -56,14 +62,19 @@ export function listFates(table, upload, cursor, limit = EDITS_PER_PAGE) {
  * The edited rows of a committed upload, a page at a time.
  * @param {import("./table.js").Table} table
  * @param {UploadResult} result
+ * @param {Query} [options]
  * @returns {(shownElsewhere?: string[]) => Content} draws it, without the rows of those keys
  */
-export function editsReport(table, result) {
+export function editsReport(table, result, options) {
   if (!editCounts(result)) return () => remark("No edited row was affected.");
-  const pages = new Paged((cursor) => listFates(table, result.upload, cursor));
+  const pages = new Paged(async (cursor) => {
+    const page = await listFates(table, result.upload, cursor);
+    const kept = page.edits.filter(({ kind }) => kind === "kept" || kind === "rebased").map(({ key }) => key);
+    return { ...page, marks: await marksOf(table, kept).catch(() => undefined) };
+  });
   return (shownElsewhere = []) => [
-    editCounts(result),
-    whenLoaded(pages, ({ page: { edits } }) => {
+    editCounts(result, options),
+    whenLoaded(pages, ({ page: { edits, marks } }) => {
       // A row that is in two counts is listed twice.
       const rows = [...new Map(edits.map((edit) => [edit.key, edit])).values()].filter(
         ({ key }) => !shownElsewhere.includes(key),
@@ -71,7 +82,11 @@ export function editsReport(table, result) {
       const labels = rows.map(({ key }) =>
         edits.filter((edit) => edit.key === key).map(({ kind }) => [badge(FATES[kind].label, FATES[kind].tone), " "]),
       );
-      return rows.length > 0 && changesTable(rows, { labels });
+      // A later edit may hold other cells than the upload met.
+      const held = rows
+        .map(({ key }) => marks?.get(key))
+        .map((mark) => (mark && mark.version <= result.version ? mark.columns : []));
+      return rows.length > 0 && changesTable(rows, { labels, held, order: result.columns });
     }),
     pages.value && (pages.value.cursors.length > 1 || pages.page?.next_cursor) && actions(pager(pages)),
   ];

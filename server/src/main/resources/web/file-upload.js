@@ -1,27 +1,29 @@
 // One file on its way into a table: what it is, its preview, its commit, and what became of the edits.
 
 import { OutcomeUnknown } from "./api.js";
-import { hasApostrophes, storedApostrophe, withoutApostrophes } from "./apostrophes.js";
+import { apostropheQuestion, findApostrophes, withoutApostrophes } from "./apostrophes.js";
 import { clashTable, heldClashes, previewedClashes } from "./clashes.js";
 import { confirm } from "./dialogs.js";
 import { actions, button, element, paragraph, remark } from "./dom.js";
 import { editsReport } from "./edits-report.js";
+import { offerExport } from "./export.js";
 import { exportQuestion } from "./export-question.js";
-import { formatOf } from "./files.js";
+import { formatOf, requireRows } from "./files.js";
 import { focusOn } from "./focus.js";
 import { form } from "./forms.js";
 import { Latest } from "./latest.js";
 import { guardAgainstLeaving } from "./leaving.js";
-import { exportedHere, isMostly, mayHaveEdits, uploadTakenBack, versionInName } from "./own-export.js";
+import { uploadTakenBack, versionInName } from "./own-export.js";
 import { createRef } from "./preact.js";
 import { undoUpload } from "./restore.js";
+import { changeBack, changedBack, secondRoundQuestion } from "./second-round.js";
 import { drawNow, State } from "./store.js";
 import { unlessAborted } from "./timing.js";
 import { toastError, toastFrom } from "./toasts.js";
 import { UploadOptions } from "./upload-options.js";
-import { uploadProblem } from "./upload-problem.js";
+import { expiredExport, uploadProblem } from "./upload-problem.js";
 import * as report from "./upload-report.js";
-import { Overtaken, runUpload } from "./upload-run.js";
+import { runUpload } from "./upload-run.js";
 import { Steps } from "./upload-steps.js";
 
 /** A preview sends the whole file, so above this size it waits to be asked for. */
@@ -39,9 +41,8 @@ export class FileUpload extends State {
   #isInSight;
   /** @type {import("./preact.js").RefObject<HTMLFormElement>} */
   #form = createRef();
-  #hasApostrophes = false;
-  /** @type {number[]} the exports that it may be. It replaces no later version until its user has said that it is none */
-  #suspects = [];
+  /** @type {{example?: string} | null | undefined} undefined until the file is searched, and null once none is in doubt */
+  #apostrophes;
 
   /**
    * @param {import("./table.js").Table} table
@@ -54,7 +55,7 @@ export class FileUpload extends State {
     this.#table = table;
     this.#options = new UploadOptions(table.description);
     this.#isInSight = isInSight;
-    this.#recognize();
+    this.#start();
   }
 
   draw() {
@@ -67,7 +68,12 @@ export class FileUpload extends State {
       !this.isDone &&
         form(
           () => this.#preview(),
-          { class: "card stack", ref: this.#form, inert: this.isBusy, onInput: () => this.#offer() },
+          {
+            class: "card stack",
+            ref: this.#form,
+            inert: this.isBusy,
+            onInput: () => this.#options.mode && this.#offer(),
+          },
           this.#options.draw(),
           // Enter submits only a form that has such a button.
           element("button", { hidden: true }),
@@ -100,7 +106,6 @@ export class FileUpload extends State {
       return await guardAgainstLeaving(step(cancel.signal));
     } catch (error) {
       if (error === cancel.signal.reason) this.#offer("Cancelled. The table is unchanged.");
-      else if (error instanceof Overtaken) this.#askIfExport(this.#suspects);
       else await this.#fail(error);
       return null;
     } finally {
@@ -108,55 +113,65 @@ export class FileUpload extends State {
     }
   }
 
-  async #recognize() {
-    const kind = await this.#work(
+  /**
+   * @template Result
+   * @param {(cancelled: AbortSignal) => Promise<Result>} step
+   */
+  #readFile(step) {
+    return this.#work(
       "Reading the file",
       () => null,
-      (cancelled) => unlessAborted(this.#examine(cancelled), cancelled),
+      (cancelled) => unlessAborted(step(cancelled), cancelled),
     );
-    if (kind === "doubtful") this.#askIfExport(this.#suspects);
-    else if (kind === "export") this.#startAsEdits(this.#suspects[0]);
-    else if (kind) this.#start();
   }
 
   /** @param {AbortSignal} cancelled */
   async #examine(cancelled) {
     const { file } = this;
-    const table = this.#table;
-    const named = versionInName(table, file);
-    this.#suspects = named ? [named] : table.description ? exportedHere(table) : [];
-    this.#options.version = `${named ?? ""}`;
+    const options = this.#options;
+    await requireRows(file);
+    const named = versionInName(this.#table, file);
+    options.version ||= `${named ?? ""}`;
     const format = await formatOf(file);
-    this.#options.named.format = format;
+    options.named.format ||= format;
     // No export has this format.
-    if (format === "jsonl" && !named) this.#suspects = [];
-    this.#hasApostrophes = !format && (await hasApostrophes(file));
-    if (!table.description) return "other";
-    if (named && file.size <= PREVIEW_UNASKED_BYTES && (await isMostly(table, file, format, named, cancelled)))
-      return (await mayHaveEdits(table)) ? "doubtful" : "export";
-    return this.#hasApostrophes || this.#suspects.some((version) => version < table.version) ? "doubtful" : "other";
+    if (format === "jsonl" && !named) options.mode ||= "whole";
+    this.#apostrophes = format ? null : await findApostrophes(file, cancelled);
+    return true;
   }
 
-  /** @param {number[]} likely */
-  #askIfExport(likely) {
-    const no = () => {
-      this.#suspects = [];
-      if (this.#options.mode === "edits") this.#options.mode = "whole";
-      this.#retryWith("on_clash", "edit");
+  /** Nothing in a file tells an export from the next whole file, so none is sent until its user has said what it is. */
+  #nextQuestion() {
+    if (!this.#options.mode) return this.#exportQuestion();
+    const found = this.#apostrophes;
+    const keep = () => {
+      this.#apostrophes = null;
+      this.#start();
     };
-    this.stage = exportQuestion(this.#table, likely, this.#hasApostrophes, {
-      yes: (version) => this.#startAsEdits(version),
-      no,
-    });
-    if (!this.#isInSight()) toastFrom(this.#table.name, "The upload waits for an answer in its Upload tab");
+    return found && (() => apostropheQuestion(found, { keep, remove: () => this.#removeApostrophes() }));
   }
 
-  /** @param {number} version */
-  #startAsEdits(version) {
-    this.#suspects = [version];
-    this.#options.mode = "edits";
-    this.#options.version = `${version}`;
-    this.#start();
+  #exportQuestion() {
+    const options = this.#options;
+    const answer = (/** @type {typeof options.mode} */ mode, version = options.version) => {
+      Object.assign(options, { mode, version });
+      this.#start();
+    };
+    return exportQuestion(this.#table, versionInName(this.#table, this.file), {
+      yes: (version) => answer("edits", version),
+      no: () => answer("whole"),
+    });
+  }
+
+  /** Whether the file may be sent. If not, the stage says what is missing. */
+  async #isSettled() {
+    if (this.#apostrophes === undefined && !(await this.#readFile((cancelled) => this.#examine(cancelled))))
+      return false;
+    const question = this.#nextQuestion();
+    if (!question) return true;
+    this.stage = question;
+    if (!this.#isInSight()) toastFrom(this.#table.name, "The upload waits for an answer in its Upload tab");
+    return false;
   }
 
   /**
@@ -164,25 +179,21 @@ export class FileUpload extends State {
    * @param {string} value
    */
   #retryWith(option, value) {
-    if (option === "base") this.#suspects = [];
     this.#options.set(option, value);
     this.#start();
   }
 
   async #removeApostrophes() {
-    const bare = await this.#work(
-      "Reading the file",
-      () => null,
-      () => withoutApostrophes(this.file),
-    );
+    const bare = await this.#readFile((cancelled) => withoutApostrophes(this.file, cancelled));
     if (!bare) return;
     this.file = bare;
-    this.#hasApostrophes = false;
+    this.#apostrophes = null;
     this.#start();
   }
 
-  #start() {
+  async #start() {
     this.isDone = false;
+    if (!(await this.#isSettled())) return;
     if (this.file.size <= PREVIEW_UNASKED_BYTES) this.#preview();
     else this.#offer();
   }
@@ -195,19 +206,10 @@ export class FileUpload extends State {
       remark("A preview sends the file and compares it with the table. It changes nothing."),
       actions(
         button("Preview changes", () => this.#preview(), { class: "primary" }),
-        button("Upload without a preview", () => this.#commit(this.#options.read())),
+        button("Upload without a preview", async () => (await this.#isSettled()) && this.#commit(this.#options.read())),
       ),
-      this.#options.mode !== "edits" && [this.#apostropheWarning(undefined), report.expiryWarning(this.#table)],
+      this.#options.mode !== "edits" && report.expiryWarning(this.#table),
     ];
-  }
-
-  /**
-   * Saving as edits leaves out those of the cells that weren't changed.
-   * @param {string | undefined} example
-   */
-  #apostropheWarning(example) {
-    const remove = this.#hasApostrophes && button("Remove the apostrophes", () => this.#removeApostrophes());
-    return (example || (remove && this.#options.mode !== "edits")) && report.apostropheWarning(example, remove);
   }
 
   /**
@@ -219,20 +221,23 @@ export class FileUpload extends State {
     drawNow();
     if (this.#form.current?.reportValidity() === false) return null;
     const steps = new Steps(Boolean(options.dry_run));
-    const newestBase = options.base ? Infinity : Math.min(...this.#suspects);
     return this.#work(
       options.dry_run ? "Previewing" : "Uploading",
       () => steps.draw(),
-      async (cancelled) =>
-        finish(await runUpload(this.#table, this.file, options, steps.show, cancelled, newestBase), cancelled),
+      async (cancelled) => finish(await runUpload(this.#table, this.file, options, steps.show, cancelled), cancelled),
     );
   }
 
   async #preview() {
+    if (!(await this.#isSettled())) return;
     const table = this.#table;
     const options = this.#options.read();
     const found = await this.#run({ ...options, dry_run: true }, async (/** @type {Preview} */ preview, cancelled) => ({
       preview,
+      back:
+        options.as_edits &&
+        preview.version > preview.base &&
+        (await unlessAborted(changedBack(table, this.file, options, cancelled), cancelled)),
       takenBack: await unlessAborted(
         uploadTakenBack(table, preview).catch(() => undefined),
         cancelled,
@@ -243,7 +248,7 @@ export class FileUpload extends State {
       ),
     }));
     if (!found) return;
-    const { preview, takenBack, clashes } = found;
+    const { preview, back, takenBack, clashes } = found;
     // The user agrees to overwrite the edits that the preview counted, and none made after it.
     const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
     const previewed = options.base ? table.version : preview.base;
@@ -254,7 +259,7 @@ export class FileUpload extends State {
         : options.mode
           ? "Merge into"
           : "Replace";
-    this.stage = () => [
+    const previewStage = () => [
       element(
         "div",
         "heading",
@@ -271,9 +276,11 @@ export class FileUpload extends State {
       takenBack &&
         report.takenBackWarning(
           takenBack,
-          button("It is an export that I changed", () => this.#askIfExport([])),
+          button("It is an export that I changed", () => {
+            this.#options.mode = "";
+            this.#start();
+          }),
         ),
-      this.#apostropheWarning(storedApostrophe(preview)),
       !options.as_edits && report.expiryWarning(table),
       report.readingNotes(preview),
       report.laterChangesNote(preview),
@@ -283,8 +290,20 @@ export class FileUpload extends State {
         clashTable(table, clashes, preview.clashes),
         button("Take the file's values instead", () => this.#retryWith("on_clash", "file")),
       ),
-      report.previewReport(preview, table.description?.columns),
+      report.previewReport(preview, table.description?.columns ?? preview.columns, options),
     ];
+    const no = () => {
+      this.stage = previewStage;
+    };
+    this.stage = back
+      ? () => secondRoundQuestion(back.changes, { yes: () => this.#changeBack(back), no })
+      : previewStage;
+  }
+
+  /** @param {Parameters<typeof changeBack>[1]} found */
+  async #changeBack(found) {
+    const change = () => changeBack(this.#table, found);
+    if (await this.#work("Changing rows back", () => null, change)) this.#preview();
   }
 
   /**
@@ -327,12 +346,11 @@ export class FileUpload extends State {
     const table = this.#table;
     const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed);
     if (!result) return;
-    this.#suspects = [];
     this.isDone = true;
     table.saw(result.version);
     table.refresh();
     const summary = report.summaryOf(result);
-    const edits = options.as_edits ? null : editsReport(table, result);
+    const edits = options.as_edits ? null : editsReport(table, result, options);
     /** @type {Latest<import("./clashes.js").Compared[]>} */
     const clashes = new Latest();
     if (result.clashes > 0 && options.on_clash !== "file") clashes.load(() => heldClashes(table));
@@ -364,15 +382,27 @@ export class FileUpload extends State {
 
   /** @param {unknown} error */
   async #fail(error) {
-    const problem = await uploadProblem(
-      error,
-      this.file,
-      this.#options.read(),
-      (option, value) => this.#retryWith(option, value),
-      (option) => this.#options.ask(option),
-    );
-    this.stage = () => [problem, actions(button("Try again", () => this.#start()))];
+    const table = this.#table;
+    const expired = expiredExport(error, this.#options.read());
+    const problem =
+      expired ??
+      (await uploadProblem(
+        error,
+        Boolean(table.description),
+        this.file,
+        this.#options.read(),
+        (option, value) => this.#retryWith(option, value),
+        (option) => this.#options.ask(option),
+      ));
+    this.stage = () => [
+      problem,
+      actions(
+        expired
+          ? button("Export again", () => offerExport(table, table.version))
+          : button("Try again", () => this.#start()),
+      ),
+    ];
     const end = error instanceof OutcomeUnknown ? "may or may not be saved" : "failed";
-    if (!this.#isInSight()) toastError(`The upload to ${this.#table.name} ${end}. Its Upload tab says why.`);
+    if (!this.#isInSight()) toastError(`The upload to ${table.name} ${end}. Its Upload tab says why.`);
   }
 }

@@ -1,4 +1,4 @@
-// The user's files. None is ever read whole: only its start is looked at.
+// The user's files. Only their start is looked at.
 
 const EXCERPT_SEARCH_BYTES = 8 << 20;
 
@@ -12,6 +12,17 @@ export async function kindOf(file) {
   if (startsWith(0x50, 0x4b, 3, 4) || startsWith(0xd0, 0xcf, 0x11, 0xe0)) return "workbook";
   if (startsWith(0x89, 0x50, 0x4e, 0x47) || startsWith(0xff, 0xd8, 0xff)) return "picture";
   return startsWith(0xff, 0xfe) || startsWith(0xfe, 0xff) ? "wide text" : "text";
+}
+
+/**
+ * Refuses what people take for a table, and no format reads.
+ * @param {Blob} file
+ */
+export async function requireRows(file) {
+  const kind = await kindOf(file);
+  if (kind === "workbook")
+    throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
+  if (kind === "picture") throw new Error("This is a picture. Upload the table as a CSV, Parquet or JSON Lines file.");
 }
 
 /**

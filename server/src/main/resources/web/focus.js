@@ -12,7 +12,7 @@ let input = null;
 let gestures = 0;
 let isResumed = false;
 
-for (const type of ["keydown", "mousedown", "click", "dblclick", "submit", "change", "drop", "hashchange"])
+for (const type of ["keydown", "mousedown", "click", "dblclick", "submit", "change", "drop", "paste", "hashchange"])
   addEventListener(type, noteInput, true);
 
 /** @param {Event} event */

@@ -1,20 +1,16 @@
-// Signs that a file was made from one of its table's exports. None is proof: people rename files, and another tenant's
-// export has the same name. So the page asks wherever a wrong guess would cost something.
+// Signs that a file was made from one of its table's exports. None is proof: people rename files and pass them on, and
+// another tenant's export has the same name. So they only help the user to answer.
 
-import { ApiError } from "./api.js";
 import { differs } from "./changes.js";
-import { listEdits } from "./held-edits.js";
-import { runUpload } from "./upload-run.js";
 
 const EXPORTS_ITEM = "almanac.exports";
 const REMEMBERED_EXPORTS = 200;
-const REMEMBERED_MILLIS = 30 * 86_400_000;
 const SEARCHED_COMMITS = 1000;
 const COMPARED_UPLOADS = 3;
 
 /** @typedef {import("./table.js").Table} Table */
 
-/** @returns {{tenant: string, name: string, version: number, at?: number}[]} */
+/** @returns {{tenant: string, name: string, version: number}[]} */
 const pastExports = () => JSON.parse(localStorage.getItem(EXPORTS_ITEM) ?? "[]");
 
 /**
@@ -22,69 +18,29 @@ const pastExports = () => JSON.parse(localStorage.getItem(EXPORTS_ITEM) ?? "[]")
  * @param {number} version
  */
 export function noteExport({ tenant, name }, version) {
-  const all = [...pastExports(), { tenant, name, version, at: Date.now() }];
+  const all = [...pastExports(), { tenant, name, version }];
   localStorage.setItem(EXPORTS_ITEM, JSON.stringify(all.slice(-REMEMBERED_EXPORTS)));
 }
 
 /**
- * The versions that this browser has exported lately, or that the table still has.
+ * The versions that this browser has exported.
  * @param {Table} table
  */
-export function exportedHere({ tenant, name, version: latest, description }) {
-  const versions = pastExports()
+export function exportedHere({ tenant, name, version: latest }) {
+  return pastExports()
     .filter((past) => past.tenant === tenant && past.name === name && past.version <= latest)
-    .filter(
-      ({ version, at = 0 }) => at > Date.now() - REMEMBERED_MILLIS || version >= (description?.oldest_version ?? 0),
-    )
     .map(({ version }) => version);
-  return [...new Set(versions)];
 }
 
 /**
- * The version in the file's name, also once that is `prices.v455 (1).csv` or `prices.v455 edited.csv`. There is none if this
- * browser has saved another tenant's export under that name.
+ * The version in the file's name, also once that is `prices.v455 (1).csv` or `prices.v455 edited.csv`.
  * @param {Table} table
  * @param {File} file
  */
 export function versionInName(table, file) {
   const [, name, digits] = /^(.*)\.v(\d+)/.exec(file.name) ?? [];
   const version = Number(digits);
-  const isAnothers = pastExports().some(
-    (past) => past.name === name && past.version === version && past.tenant !== table.tenant,
-  );
-  return table.description && name === table.name && version <= table.version && !isAnothers ? version : undefined;
-}
-
-/**
- * Whether at least half of that version's rows are in the file as they were.
- * @param {Table} table
- * @param {File} file
- * @param {string} format
- * @param {number} version
- * @param {AbortSignal} cancelled
- */
-export async function isMostly(table, file, format, version, cancelled) {
-  const options = { format, as_edits: true, base: version, dry_run: true };
-  /** @type {{previous_rows?: number, changed?: number, removed?: number}} */
-  const counts = await runUpload(table, file, options, () => {}, cancelled).catch(
-    // A conflict with later edits has the counts too.
-    (error) => (error instanceof ApiError ? Object(error.problem) : {}),
-  );
-  const { previous_rows = 0, changed = Infinity, removed = Infinity } = counts;
-  return previous_rows >= 2 * (changed + removed);
-}
-
-/**
- * Only its user knows if a file that differs from an edit has changed that cell, or never had the edit.
- * @param {Table} table
- */
-export async function mayHaveEdits(table) {
-  try {
-    const { edits } = await listEdits(table, false, null, 1);
-    return edits.length > 0;
-  } catch {
-    return true;
-  }
+  return table.description && name === table.name && version <= table.version ? version : undefined;
 }
 
 /**

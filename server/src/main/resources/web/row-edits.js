@@ -7,7 +7,7 @@ import { confirm } from "./dialogs.js";
 import { element, paragraph } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
-import { heldColumns } from "./undo.js";
+import { heldOf } from "./undo.js";
 
 const MAX_RACES = 8;
 
@@ -47,7 +47,7 @@ async function onCurrentRow(table, key, attempt) {
  * @param {Row} seen the row as it was when the user began
  * @param {string} column
  * @param {string} value
- * @returns {Promise<{version: number, replaced: string, wasHeld: boolean} | null>} null if nothing was written
+ * @returns {Promise<import("./undo.js").Saved & {replaced: string} | null>} null if nothing was written
  */
 export function saveCell(table, key, seen, column, value) {
   const before = cellOf(seen, column);
@@ -63,18 +63,18 @@ export function saveCell(table, key, seen, column, value) {
       };
       if (!(await confirm(question, () => changesTable([{ key, before: null, after: body }])))) return null;
       const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
-      return { version, replaced: before, wasHeld: true };
+      return { version, replaced: before, before: { columns: [column] } };
     }
     if (!Object.hasOwn(row, column)) throw new Error(`The column ${brief(column)} was renamed or removed meanwhile.`);
     const theirs = cellOf(row, column);
     if (theirs === value) return null;
     if (theirs !== known && !(await prefersOwn(table, key, column, before, theirs, value))) return null;
     known = theirs;
-    const held = await heldColumns(table, key);
+    const held = await heldOf(table, key);
     return {
       version: await table.commit("PATCH", ROW, { query: { key }, body: { [column]: value }, headers }),
       replaced: theirs,
-      wasHeld: held?.includes(column) ?? true,
+      before: held,
     };
   });
 }
@@ -142,7 +142,7 @@ export function addRow(table, key, row) {
  * @param {Table} table
  * @param {string} key
  * @param {Row} seen
- * @returns {Promise<{version: number, row: Row, held: string[] | null} | null>} null if nothing was written
+ * @returns {Promise<import("./undo.js").Saved & {row: Row} | null>} null if nothing was written
  */
 export function deleteRow(table, key, seen) {
   return onCurrentRow(table, key, async (row, headers) => {
@@ -156,7 +156,7 @@ export function deleteRow(table, key, seen) {
       danger: true,
     };
     if (changed && !(await confirm(question, () => changesTable([{ key, before: seen, after: row }])))) return null;
-    const held = await heldColumns(table, key);
-    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, held };
+    const held = await heldOf(table, key);
+    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, before: held };
   });
 }

@@ -4,7 +4,7 @@
 import { hasCode, readPage } from "./api.js";
 import { cellOf, count, number } from "./format.js";
 import { isOwnRow, keyColumnsOf, keyOf, rowsByKey } from "./keys.js";
-import { holds, READS_PER_STRETCH, searchedPart, searchOn } from "./row-search.js";
+import { caughtUp, holds, READS_PER_STRETCH, searchedPart, searchOn } from "./row-search.js";
 import { pause } from "./timing.js";
 
 export const MAX_PAGE_ROWS = 100;
@@ -155,7 +155,7 @@ async function ofSearch(table, description, wanted, shown, outdated) {
   const byKey = await ofKey(table, description, query);
   const earlier = shown?.query === query ? shown.search : undefined;
   if (byKey.rows.length > 0 && !earlier && reads === 0) return byKey;
-  const soFar = earlier && earlier.version >= description.replaced_at ? earlier : undefined;
+  const soFar = earlier && (await caughtUp(table, description, query, earlier));
   if (!soFar) await pause(TYPING_MILLIS);
   const index = soFar ? wanted.index : 0;
   const size = pageRows(description);

@@ -1,7 +1,7 @@
 // The user's edits of rows, one after another, each with its message and its Undo. They carry on if the user leaves.
 
 import { OutcomeUnknown } from "./api.js";
-import { brief, cellsOf } from "./format.js";
+import { brief } from "./format.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { addRow, deleteRow, saveCell } from "./row-edits.js";
 import { inTurn } from "./timing.js";
@@ -70,13 +70,13 @@ export class RowWrites {
     if (!saved) return;
     const edited = { ...seen, [column]: value };
     const takeBack = async () => {
-      const version = !saved.wasHeld && (await undoPatch(this.#table, key, column, value, saved.version));
-      return version
-        ? { version, replaced: value, wasHeld: true }
-        : saveCell(this.#table, key, edited, column, saved.replaced);
+      const undone = await undoPatch(this.#table, key, column, value, saved);
+      if (undone === true) return saveCell(this.#table, key, edited, column, saved.replaced);
+      return undone ? { version: undone, replaced: value, before: { columns: [column] } } : null;
     };
     const undo = () => this.save(key, edited, column, saved.replaced, takeBack);
-    this.#announce(`Saved as version ${saved.version}`, turn === this.#editsBegun ? undo : undefined);
+    const lasts = saved.before?.due ? ". The row's edits were to expire, and no longer will" : "";
+    this.#announce(`Saved as version ${saved.version}${lasts}`, turn === this.#editsBegun ? undo : undefined);
   }
 
   /**
@@ -87,9 +87,11 @@ export class RowWrites {
     const turn = this.#editsBegun + 1;
     const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
     if (!deleted) return;
-    const { version, row, held } = deleted;
-    const takeBack = async () =>
-      (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
+    const { version, row } = deleted;
+    const takeBack = async () => {
+      const undone = await undoDeletion(this.#table, key, deleted);
+      return undone === true ? addRow(this.#table, key, row) : undone || null;
+    };
     const undo = () => this.#insert(key, takeBack, (undone) => undoneDeletionText(this.#table, key, undone));
     this.#announce(`Deleted in version ${version}`, turn === this.#editsBegun ? undo : undefined);
   }

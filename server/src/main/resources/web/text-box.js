@@ -25,6 +25,16 @@ export class TextBox {
     this.#usual = this.#breaks[0] ?? "\n";
   }
 
+  /**
+   * Another box, which counts as changed from this one's first text.
+   * @param {string} text
+   */
+  with(text) {
+    const box = new TextBox(text);
+    box.#original = this.#original;
+    return box;
+  }
+
   read() {
     let next = 0;
     return this.#shown.replaceAll("\n", () => this.#breaks[next++] ?? this.#usual);

@@ -146,9 +146,10 @@ interface EditMark {
   put: boolean;
   clash: boolean;
   version: number;
+  expires_in: number | null;
 }
 
-interface HeldEdit extends EditMark, Authored {
+interface HeldEdit extends Omit<EditMark, "expires_in">, Authored {
   row: Row | null;
   file_row: Row | null;
   expires: string | null;

@@ -1,6 +1,8 @@
-// Takes an edit back as if it had not been made. Saving the old value would hold it against later files.
+// Takes an edit back as if it had not been made. Where no write can do that exactly, its user is told what will differ, and asked.
 
 import { hasCode } from "./api.js";
+import { confirm } from "./dialogs.js";
+import { paragraph } from "./dom.js";
 import { cellOf, cellsOf } from "./format.js";
 import { marksOf } from "./held-edits.js";
 import { isOwnRow } from "./keys.js";
@@ -8,42 +10,105 @@ import { isOwnRow } from "./keys.js";
 /** A builder knows the edits, and a save waits no longer than this for one. */
 const PATIENCE_MILLIS = 10_000;
 
-/** @typedef {import("./table.js").Table} Table */
+const STAYS_HELD = "What was there before is saved as a new edit, so later files won't change it until you clear it.";
+const NO_DEADLINE = "The row's edits were to expire, and no longer will.";
+const ENDS_CLASH = "The row's clash with the last file ends, as if you had kept its edits.";
+
+/**
+ * @typedef {import("./table.js").Table} Table
+ *
+ * @typedef {object} Held what a row's edits hold
+ * @property {string[]} columns
+ * @property {boolean} [put]
+ * @property {boolean} [clash]
+ * @property {number} [due] when they expire, by this browser's clock
+ *
+ * @typedef {object} Saved
+ * @property {number} version
+ * @property {Held | null} before null if that isn't known
+ *
+ * @typedef {object} Edit one of a batch, without its key
+ * @property {string} op
+ * @property {Row} [row]
+ * @property {number} [expires_in]
+ */
 
 /**
  * @param {Table} table
  * @param {string} key
- * @returns {Promise<string[] | null>} the columns that patches hold; null if a put holds the row, or if that isn't known
  */
-export async function heldColumns(table, key) {
-  const marks = await marksOf(table, [key], AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
+const marksSoon = (table, key) => marksOf(table, [key], AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @returns {Promise<Held | null>} null if no builder says
+ */
+export async function heldOf(table, key) {
+  const marks = await marksSoon(table, key);
   const mark = marks?.get(key);
-  if (!mark) return marks && [];
-  return mark.put || mark.columns.length === 0 ? null : mark.columns;
+  if (!mark) return marks && { columns: [] };
+  return { ...mark, due: mark.expires_in === null ? undefined : Date.now() + 1000 * mark.expires_in };
 }
 
 /**
  * @param {Table} table
  * @param {string} key
- * @param {string} column which no edit held before
+ * @param {string} column
  * @param {string} value
- * @param {number} version of the edit
+ * @param {Saved & {replaced: string}} saved
+ * @returns {Promise<number | boolean>} the version, or else whether to save the old value as an edit
  */
-export function undoPatch(table, key, column, value, version) {
-  return undo(table, key, version, (row, held) => {
-    const others = held.filter((name) => name !== column);
-    return row && cellOf(row, column) === value ? cellsOf(row, others) : null;
+export async function undoPatch(table, key, column, value, saved) {
+  const { before } = saved;
+  const wasHeld = Boolean(before?.columns.includes(column));
+  if (wasHeld && !before?.due && !before?.clash) return true;
+  return undo(table, key, saved, wasHeld, (row, mark, isLatest) => {
+    if (!before || !row || cellOf(row, column) !== value) return null;
+    if (before.due) return [putUntil({ ...row, [column]: saved.replaced }, before.due)];
+    // A clear would end a put, and no patch holds a row's presence again.
+    if (wasHeld || mark.put) return null;
+    const others = mark.columns.filter((name) => name !== column);
+    if (others.length > 0 || isLatest) return clearBut(row, others);
+    // If a file has dropped the row since, a lone clear would remove it. A patch refuses the batch then, and else is ended again.
+    return [...clearBut(row, mark.columns), { op: "clear" }];
   });
 }
 
 /**
  * @param {Table} table
  * @param {string} key
- * @param {Row} cells those that edits held before
- * @param {number} version of the deletion
+ * @param {Saved & {row: Row}} deleted
+ * @returns {Promise<number | boolean>} the version, or else whether to put the row
  */
-export function undoDeletion(table, key, cells, version) {
-  return undo(table, key, version, (row) => (row ? null : cells));
+export function undoDeletion(table, key, deleted) {
+  const { before, row } = deleted;
+  const wasHeld = Boolean(before?.put) && before?.columns.length === Object.keys(row).length - keyCells(table);
+  return undo(table, key, deleted, wasHeld, (present) => {
+    if (!before || present) return null;
+    if (before.due) return [putUntil(row, before.due)];
+    return before.put ? null : clearBut(row, before.columns);
+  });
+}
+
+const keyCells = (/** @type {Table} */ { description }) => [description?.key].flat().length;
+
+/**
+ * @param {Row} row
+ * @param {number} due
+ * @returns {Edit}
+ */
+function putUntil(row, due) {
+  return { op: "put", row, expires_in: Math.max(1, Math.ceil((due - Date.now()) / 1000)) };
+}
+
+/**
+ * @param {Row} row
+ * @param {string[]} staying
+ * @returns {Edit[]}
+ */
+function clearBut(row, staying) {
+  return [{ op: "clear" }, ...(staying.length > 0 ? [{ op: "patch", row: cellsOf(row, staying) }] : [])];
 }
 
 /**
@@ -63,33 +128,45 @@ export async function undoneDeletionText(table, key, version) {
 }
 
 /**
- * Ends the row's edits, and saves those again that stay. A colleague's edit may share the version, so the row is read afresh.
+ * A colleague's edit may share the version, so the row is read afresh.
  * @param {Table} table
  * @param {string} key
- * @param {number} version
- * @param {(row: Row | null, held: string[]) => Row | null} staying null if the row isn't as the edit left it
- * @returns {Promise<number | null>} null if nothing was written, since the row has moved on, or the file lacks it and it shows or has cells that stay
+ * @param {Saved} saved
+ * @param {boolean} wasHeld whether edits held all that this one wrote
+ * @param {(row: Row | null, mark: EditMark, isLatest: boolean) => Edit[] | null} stepsBack null if there are none
+ * @returns {Promise<number | boolean>}
  */
-async function undo(table, key, version, staying) {
+async function undo(table, key, { version, before }, wasHeld, stepsBack) {
   await table.refresh();
   const { description, version: since } = table;
-  const [marks, { rows }] = await Promise.all([marksOf(table, [key]).catch(() => null), table.lookUp([key])]);
+  const [marks, { rows }] = await Promise.all([marksSoon(table, key), table.lookUp([key])]);
   const mark = marks?.get(key);
-  if (!description || mark?.version !== version) return null;
-  // A clear would end the put, and no patch holds a row's presence again.
-  if (mark.put) return null;
-  const row = rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
-  const cells = staying(row, mark.columns);
-  if (!cells) return null;
-  /** @type {object[]} */
-  const edits = [{ op: "clear", key, unchanged_since: since }];
-  if (Object.keys(cells).length > 0) edits.push({ op: "patch", key, row: cells });
-  // If a file has dropped the row since, a lone clear would remove it. A patch refuses the batch then, and else is ended again.
-  else if (row && since > version)
-    edits.push({ op: "patch", key, row: cellsOf(row, mark.columns) }, { op: "clear", key });
-  return table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
-    if (["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code)))
-      return null;
-    throw error;
-  });
+  const row = description && rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
+  const steps = description && mark?.version === version ? stepsBack(row, mark, since === version) : null;
+  if (steps) {
+    const endsClash = before?.clash || (mark?.clash && steps.at(-1)?.op !== "clear");
+    if (!(await acceptsAll(table, [endsClash && ENDS_CLASH]))) return false;
+    const edits = steps.map((step, at) => ({ ...step, key, ...(at === 0 && { unchanged_since: since }) }));
+    try {
+      return await table.commit("POST", "/edits", { body: { edits } });
+    } catch (error) {
+      if (!["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code)))
+        throw error;
+    }
+  }
+  return acceptsAll(table, [
+    !wasHeld && STAYS_HELD,
+    Boolean(before?.due) && NO_DEADLINE,
+    before?.clash && !mark?.clash && ENDS_CLASH,
+  ]);
+}
+
+/**
+ * @param {Table} table
+ * @param {(string | false | undefined)[]} differences
+ */
+async function acceptsAll(table, differences) {
+  const told = differences.filter(Boolean);
+  const question = { title: "This can't be undone exactly", table, accept: "Undo it anyway" };
+  return told.length === 0 || confirm(question, () => told.map((text) => paragraph(text)));
 }

@@ -11,8 +11,8 @@ import { FIELDS } from "./words.js";
 export const ON_CLASH = { edit: "Keep the edit", file: "Take the file's value", refuse: "Refuse the upload" };
 
 export class UploadOptions extends State {
-  /** @type {"whole" | "merge" | "edits"} what the file holds */
-  mode = "whole";
+  /** @type {"" | "whole" | "merge" | "edits"} what the file holds, which only its user knows if the table exists */
+  mode = "";
   /** @type {"keep" | "overwrite" | "base"} what becomes of rows that were edited by hand */
   edits = "keep";
   /** The one that the file was exported at. It chooses nothing by itself. */
@@ -46,7 +46,10 @@ export class UploadOptions extends State {
     super();
     this.#description = description;
     this.#isOpen.file = !description;
-    if (!description) return;
+    if (!description) {
+      this.mode = "whole";
+      return;
+    }
     const { on_clash, allow_shrink, max_removed_percent, overwrite_edits } = description.settings;
     this.#shrinksFreely = allow_shrink && max_removed_percent === null;
     Object.assign(this.named, { on_clash, allow_shrink: this.#shrinksFreely });

@@ -1,11 +1,11 @@
 // Why an upload failed: the cause, the line, and a button for each option that may settle it.
 
-import { ApiError, OutcomeUnknown } from "./api.js";
+import { ApiError, hasCode, OutcomeUnknown } from "./api.js";
 import { changesTable } from "./changes.js";
 import { actions, badge, button, element, errorNote, notice, paragraph, remark } from "./dom.js";
 import { lineOf } from "./files.js";
 import { brief, count, number } from "./format.js";
-import { FIELDS, messageOf, REMEDIES, withoutQuotes } from "./words.js";
+import { FIELDS, forExistingTable, messageOf, REMEDIES, withoutQuotes } from "./words.js";
 
 /** Options whose value only the user knows. */
 const QUESTIONS = [
@@ -62,13 +62,31 @@ function conflictNote({ conflicts = [], conflicting_rows: rows = 0 }) {
 }
 
 /**
+ * Sending the file again won't help.
  * @param {unknown} error
+ * @param {Query} options
+ */
+export function expiredExport(error, { as_edits: asEdits, base }) {
+  if (!asEdits || !hasCode(error, "version_expired")) return null;
+  return notice(
+    "bad",
+    `Version ${base} has left the table's history`,
+    paragraph(
+      "Without it, nothing tells your changes from what others have changed since, so nothing was saved. ",
+      "Export the table again, and make your changes in the new file.",
+    ),
+  );
+}
+
+/**
+ * @param {unknown} error
+ * @param {boolean} tableExists
  * @param {File} file
  * @param {Query} options those that were used
  * @param {(option: string, value: string) => unknown} retryWith
  * @param {(option: string) => unknown} ask
  */
-export async function uploadProblem(error, file, options, retryWith, ask) {
+export async function uploadProblem(error, tableExists, file, options, retryWith, ask) {
   if (error instanceof DOMException)
     return errorNote("The file has changed or moved since you chose it. Choose it again.");
   if (error instanceof OutcomeUnknown) {
@@ -94,7 +112,7 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
   return notice(
     "bad",
     line && code === "invalid_csv" ? `Line ${number(line)} can't be read` : "The upload stopped",
-    paragraph(messageOf(error)),
+    paragraph(tableExists ? forExistingTable(messageOf(error)) : messageOf(error)),
     line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
     buttons.length > 0 && actions(buttons),
   );

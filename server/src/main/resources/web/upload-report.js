@@ -45,7 +45,7 @@ export function changesNote(result) {
 }
 
 /**
- * Whoever corrects a file that they have saved before may take it for the whole truth.
+ * Its user may take the file for the whole truth.
  * @param {UploadResult} preview
  */
 export function laterChangesNote({ mode, base, version }) {
@@ -53,8 +53,8 @@ export function laterChangesNote({ mode, base, version }) {
   return element(
     "p",
     "note",
-    `The table has changed since version ${base}. A cell that the file has as it was then keeps its present value, `,
-    "even if an earlier upload of this file wrote that. To change a cell back, export the table again.",
+    `The table has changed since version ${base}. A cell that the file has as it was then keeps its present value. `,
+    "To change a cell back, export the table again.",
   );
 }
 
@@ -121,9 +121,10 @@ export function clashNote({ clashes, dry_run: isPreview }, options, rows, ...cur
 
 /**
  * @param {Preview} preview
- * @param {string[] | undefined} order of the columns
+ * @param {string[]} order of the columns
+ * @param {Query} options
  */
-export function previewReport(preview, order) {
+export function previewReport(preview, order, options) {
   const { rows, added, changed, removed, samples } = preview;
   const total = added + changed + removed;
   return [
@@ -135,7 +136,7 @@ export function previewReport(preview, order) {
       tile(number(changed), "changed", changed ? "warn" : ""),
       tile(number(removed), "removed", removed ? "bad" : ""),
     ),
-    editCounts(preview),
+    editCounts(preview, options),
     total === 0 && remark("No row would change."),
     samples.length > 0 && changesTable(samples, { order }),
     samples.length < total && remark(`A sample of the ${count(total, "row")} that would change.`),
@@ -168,22 +169,5 @@ export function takenBackWarning({ commit, keys }, cure) {
       ". If the file was made from an earlier export, save only your own changes.",
     ),
     actions(cure),
-  );
-}
-
-/**
- * @param {string | undefined} example
- * @param {Content} cure
- */
-export function apostropheWarning(example, cure) {
-  return notice(
-    "warn",
-    "Apostrophes would be stored in the cells",
-    paragraph(
-      "An export for a spreadsheet puts one before =, +, - and @, and this file has such cells",
-      example && [", like ", element("strong", {}, brief(example))],
-      ".",
-    ),
-    cure && actions(cure),
   );
 }

@@ -24,26 +24,19 @@ addEventListener("pagehide", () => {
  * @typedef {(step: Step, detail: string, fraction?: number) => void} OnProgress
  */
 
-/** The table has moved on from the version that a file seems to be made from. */
-export class Overtaken extends Error {}
-
 /**
  * @param {import("./table.js").Table} table
  * @param {File} file
  * @param {Query} options
  * @param {OnProgress} onProgress
  * @param {AbortSignal} signal aborts the upload, unless it has committed by then
- * @param {number} [newestBase] refuses the upload if the table is past this version, and unlike `base` ends no edit
  * @returns {Promise<UploadResult>}
  */
-export async function runUpload(table, file, options, onProgress, signal, newestBase = Infinity) {
+export async function runUpload(table, file, options, onProgress, signal) {
   const kind = await kindOf(file);
-  if (kind === "workbook")
-    throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
-  if (kind === "picture") throw new Error("This is a picture. Upload the table as a CSV, Parquet or JSON Lines file.");
   if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
   const fail = options.dry_run ? failHarmlessly : undefined;
-  const { path, base } = await open(table, options, signal);
+  const path = await open(table, options, signal);
   const headers = {
     ...authorization(),
     ...headersOfWrite(path),
@@ -51,7 +44,6 @@ export async function runUpload(table, file, options, onProgress, signal, newest
     ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
-    if (base > newestBase) throw new Overtaken(`The table has changed since version ${newestBase}.`);
     await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal), signal).catch(failHarmlessly);
     signal.throwIfAborted();
     // Once it is committed, an upload ends without the page, but a preview is of use to nobody else.
@@ -85,11 +77,11 @@ function failHarmlessly(error) {
 async function open(table, options, signal) {
   const headers = authorization();
   const call = { query: options, expects: "upload", givenUp: signal, startsOver: true };
-  const opening = write("POST", `${table.path}/uploads`, call).then(({ upload, base }) => {
+  const opening = write("POST", `${table.path}/uploads`, call).then(({ upload }) => {
     const path = `${table.path}/uploads/${upload}`;
     dependents.set(path, headers);
     if (signal.aborted) abort(path).catch(() => {});
-    return { path, base };
+    return path;
   }, failHarmlessly);
   return unlessAborted(opening, signal);
 }
@@ -110,7 +102,7 @@ function abort(path) {
  * @param {AbortSignal} signal
  */
 async function probe(table, file, options, signal) {
-  const { path } = await open(table, { ...options, dry_run: true }, signal);
+  const path = await open(table, { ...options, dry_run: true }, signal);
   try {
     await send(`${path}/parts/1`, authorization(), file.slice(0, PROBE_BYTES), () => {}, signal);
   } catch (error) {

@@ -43,10 +43,14 @@ export const FIELDS = {
 /** The page does the retrying, and makes the keys. */
 const ADVICE_ON_KEYS =
   / (Try again|Retry( it)?|Send it( again)?|Then use)( with)? (the same|a new) idempotency.key[^.]*\.$/i;
+/** Only a new table's key can be chosen. */
+const ADVICE_ON_KEY_COLUMNS = / A new table is keyed by [^.]*\.$|, or set “Key columns” [^.]*(?=\.$)/;
 /** A user's own text is in quotes, and stays as it is. */
 const QUOTE = /(?<!\w)(?:'.*?'|".*?")(?!\w)/gs;
 const OPTION = /\b(pass |add )?([a-z_]+)=([^\s']*?)( \(%23 in a URL\))?(?=[.,:]?(?:\s|$))/;
 const QUOTE_OR_OPTION = new RegExp(`${QUOTE.source}|${OPTION.source}`, "gs");
+
+export const forExistingTable = (/** @type {string} */ text) => text.replace(ADVICE_ON_KEY_COLUMNS, "");
 
 export const withoutQuotes = (/** @type {string} */ message) => message.replace(QUOTE, "");
 
