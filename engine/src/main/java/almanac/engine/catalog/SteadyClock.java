@@ -5,7 +5,8 @@ import almanac.engine.port.Scheduler;
 
 /**
  * A time that all nodes share and no wrong clock moves: the {@link Horizon}'s, and what this node has seen pass since that
- * last moved. It loses the time in which no cleaner ran. Tasks only.
+ * last moved. It loses the time in which no cleaner ran. The horizon's time never goes back, but what a node has seen pass is
+ * lost when another node stores less. So judge a date only by a time that was read after the date was. Tasks only.
  */
 public final class SteadyClock {
     /** A node that may be further behind than this sets the time before it dates anything. */

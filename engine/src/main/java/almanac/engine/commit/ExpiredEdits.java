@@ -32,11 +32,19 @@ record ExpiredEdits(Node node, Draft draft) {
         if (!entries.isEmpty()) {
             Value cleared =
                     Entry.clear(table.version() + 1, table.schema().cellCount()).encode();
+            // The sweep's time is from before these entries, and a node that restarted may have dated them with an
+            // earlier one.
+            long nowMillis = Math.min(expire.nowMillis(), node.clock().millis());
+            entries.values().stream()
+                    .mapToLong(Value::dueMillis)
+                    .filter(due -> due > nowMillis && due <= expire.nowMillis())
+                    .min()
+                    .ifPresent(due -> draft.changeDeadlines(before -> before.and(due)));
             Run change = node.compute(() -> {
                 RunBuffer clears = new RunBuffer();
                 keys.stream()
                         .filter(key ->
-                                entries.containsKey(key) && entries.get(key).dueMillis() <= expire.nowMillis())
+                                entries.containsKey(key) && entries.get(key).dueMillis() <= nowMillis)
                         .forEach(key -> clears.add(key, cleared));
                 return clears.toRun();
             });

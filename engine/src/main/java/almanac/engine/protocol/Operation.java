@@ -139,7 +139,7 @@ public sealed interface Operation {
     record Wipe(PointerStore.Condition guard) implements Operation {}
 
     /**
-     * Clears those of the keys whose edits are still due at a steady time.
+     * Clears those of the keys whose edits are still due, both at the sweep's steady time and at the committer's.
      *
      * @param keys in their stored form
      * @param end null unless they are the last of their sweep

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
@@ -54,6 +55,36 @@ class ExpiriesTest {
 
             assertThat(scene.rows()).containsExactly("k0,2");
             scene.outside.sleep(PAST_MILLIS);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    /** A committer that restarts knows only the time that the cleaner last stored, so it is behind the sweep. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void editThatIsRenewedAtARestartedCommitterLastsItsTimeAndThenExpires(int thirdsOfARound) {
+        Scene.small(scene -> {
+            long renewalSeconds = 6;
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(thirdsOfARound * scene.cluster.settings.cleaningMillis() / 3);
+            expiring(scene, Edit.Op.PUT, "k0");
+            Network.Hold clear = scene.network.holdRequests(Scene.starting("Write"));
+            scene.cluster.within(PAST_MILLIS, "the sweep has found it", () -> clear.count() > 0);
+            clear.stop();
+            for (Machine machine : scene.cluster.machines) {
+                if (machine.role == Role.COMMIT) {
+                    machine.crash();
+                    machine.start();
+                }
+            }
+
+            long endMillis = scene.cluster.world.nowMillis() + 1000 * renewalSeconds;
+            expiring(scene, Edit.Op.PUT, "k0", renewalSeconds);
+            clear.release();
+            scene.outside.sleep(endMillis - 500 - scene.cluster.world.nowMillis());
+
+            assertThat(scene.rows()).containsExactly("k0,2");
+            scene.outside.sleep(10_000);
             assertThat(scene.rows()).containsExactly("k0,1");
         });
     }
@@ -207,8 +238,12 @@ class ExpiriesTest {
     }
 
     private static long expiring(Scene scene, Edit.Op op, String key) {
+        return expiring(scene, op, key, SECONDS);
+    }
+
+    private static long expiring(Scene scene, Edit.Op op, String key, long seconds) {
         Edit edit = Edit.of(op, key, op == Edit.Op.PUT ? Map.of("a", "2") : Map.of())
-                .expiringIn(SECONDS);
+                .expiringIn(seconds);
         return scene.send(scene.auditor.ask(scene.ledger, new Batch(List.of(new Batch.Step(edit, null)))));
     }
 
