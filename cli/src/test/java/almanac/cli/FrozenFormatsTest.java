@@ -46,6 +46,8 @@ class FrozenFormatsTest {
             "message",
             "used",
             "limits",
+            "line",
+            "kept_versions",
             "version",
             "oldest_version",
             "oldest_version_after_upload",
@@ -90,12 +92,12 @@ class FrozenFormatsTest {
                 new ClusterConfig(frozen.folder(), onFreePorts("ports").nodes(), frozen.settings());
         config.write();
         List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies")).stream()
-                .filter(file -> !isOnlyStaged(file, transcript))
+                .filter(file -> !file.endsWith("shelf") && !isOnlyStaged(file, transcript))
                 .toList();
         List<Path> outdated = new ArrayList<>();
         for (Path file : copies) {
             Files.setLastModifiedTime(file, LONG_AGO);
-            if (!isKeyedFile(file)) {
+            if (hasUnpackedRows(archive) && !isKeyedFile(file)) {
                 outdated.add(file);
             }
         }
@@ -165,6 +167,11 @@ class FrozenFormatsTest {
         return name[0].equals("hashes")
                 || transcript.onward().stream()
                         .anyMatch(exchange -> exchange.request().path().contains("/uploads/" + name[1]));
+    }
+
+    /** Row files are packed from format 4 on. */
+    private static boolean hasUnpackedRows(Path archive) {
+        return archive.getFileName().toString().matches("0\\.[12]\\..*");
     }
 
     private static boolean isKeyedFile(Path file) throws IOException {
