@@ -22,7 +22,7 @@ A 403 leaves the idempotency key free, as a 401 does. Otherwise a job that got a
 ## Expiry
 
 Each node compares its own clock, in the same places that check for a revocation. Revoking through the log at the deadline would make it independent of clocks that step back,
-but would leave a token working while the pointer service is down. A node's clock that is set back revives a token there for that long.
+but would leave a token working while the pointer service is down. A node's clock that was set back revived a token there for that long, so [both are done now](bugs/clock-revives-an-expired-token.md).
 
 ## A tenant's own tokens
 

@@ -1,6 +1,6 @@
 # Revoked and rotated tokens went on working through requests begun earlier
 
-Names: guards-1, guards-10, siblings-4
+Names: guards-1, guards-10, siblings-4, tokens-outlived-by-requests
 State: fixed
 
 ## Who found it
@@ -20,12 +20,13 @@ A token was checked only when the head of a request came. The check at a commit 
 The token is checked again when a JSON body has been read, for each chunk of an upload and at its end, before the reply to a read or a dry run, for each slice of a streamed reply, and once a RESP read has waited.
 The reply to a write is never changed, so a committed write can't turn into 401. The refusal of an upload doesn't bind its idempotency key.
 
-A write of the admin's that had arrived whole before the rotation ended still commits. Its sender can't delay that.
+That left the admin's writes that had arrived whole, and this file called the bug fixed all the same. Now each write names the admin token that began it by a mark, which is part of that token's hash.
+A rotation saves a revoked record under the old mark before it ends, and every swap requires that there is none, as for any token. Waiting for the writes in hand was dropped: a swap without an answer, or an accepted commit, can land after its request has ended.
 
 ## Cost
 
-A read of the mirror for each check. An export ends when its token is revoked or replaced.
+A read of the mirror for each check. The admin's swaps have one more condition. An upload in parts that the old admin token opened must be opened again. An export ends when its token is revoked or replaced.
 
 ## Tests
 
-`RevokedRequestsTest`, of which five failed before the fix; the sixth guards the idempotency key. `RotationTest` now finishes two requests after the rotation, and failed before.
+`RevokedRequestsTest`, of which five failed before the fix; the sixth guards the idempotency key. `RotationTest` now finishes two requests after the rotation, and failed before. `RevocationsTest.adminsSwapThatIsOvertakenByARotationFails` and `RotationTest.whatTheOldAdminTokenBeganIsNotCommittedAfterTheRotation` cover the admin's writes.

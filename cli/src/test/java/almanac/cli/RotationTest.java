@@ -11,6 +11,8 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.client.Token;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
 import almanac.engine.catalog.Hold;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -23,6 +25,7 @@ import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +86,30 @@ class RotationTest {
             assertThat(statusOfCall(worker, oldSecret)).isEqualTo(401);
             assertThat(statusOfCall(worker, config.secret())).isNotEqualTo(401);
             assertThat(table.replace(Csv.of("k,v\na,2\n")).keptEdits()).isEqualTo(count);
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    @Test
+    void whatTheOldAdminTokenBeganIsNotCommittedAfterTheRotation(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        LocalCluster cluster = oneNode(almanac);
+        ClusterConfig config = cluster.config();
+        List<URI> urls = List.of(config.nodes().getFirst().url());
+        try {
+            cluster.up();
+            Almanac oldAdmin = Almanac.connect(urls, config.adminToken());
+            oldAdmin.createTenant("acme");
+            oldAdmin.table("acme/prices").replace(Csv.of("k,v\na,1\n"));
+            Upload begun = oldAdmin.table("acme/prices").openUpload(UploadOptions.DEFAULT);
+            begun.putPart(1, Csv.of("k,v\na,late\n"));
+
+            almanac.ok("cluster rotate admin-token --dir prod");
+
+            Table table = Almanac.connect(urls, config.adminToken()).table("acme/prices");
+            assertThatThrownBy(() -> table.upload(begun.id()).commit(1)).hasMessageContaining("has been revoked");
+            assertThat(table.replace(Csv.of("k,v\na,2\n")).version()).isEqualTo(2);
         } finally {
             cluster.retire();
         }

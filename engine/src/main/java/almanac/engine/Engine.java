@@ -43,6 +43,7 @@ import almanac.engine.tenant.Rates;
 import almanac.engine.tenant.Revocations;
 import almanac.engine.tenant.TenantLimits;
 import almanac.engine.tenant.Tenants;
+import almanac.engine.tenant.TokenExpiry;
 import almanac.engine.tenant.Tokens;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.UploadLog;
@@ -115,8 +116,7 @@ public final class Engine {
         History history = new History(node);
         tenants = new Tenants(node);
         revocations = new Revocations(node.scheduler(), node.catalog(), node.members(), node.calls());
-        tokens = new Tokens(
-                node.scheduler(), node.catalog(), revocations, node.settings().idempotencyMillis(), adminToken);
+        tokens = new Tokens(node, revocations, adminToken);
         limits = new TenantLimits(node);
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);
@@ -174,6 +174,7 @@ public final class Engine {
     public void start() {
         node.scheduler().start("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
+            new TokenExpiry(node, tokens).start();
             node.catalog().start();
             revocations.start();
             lookups.start();

@@ -7,6 +7,7 @@ import almanac.engine.core.Role;
 import almanac.engine.members.Reconciler.Outlook;
 import almanac.engine.members.Requests;
 import almanac.engine.members.Wait;
+import almanac.engine.tenant.Token;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
@@ -14,6 +15,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
+import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -174,13 +176,19 @@ public final class MemberChanges implements AutoCloseable {
 
     public void rotateAdminToken() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
-        new Rotation(cluster, machines, log).run(cluster.adminTokenFile(), _ -> {});
+        try (OperatorMap map = new OperatorMap(cluster, PeerNetwork.forOperator(cluster))) {
+            Consumer<String> revoke = old -> {
+                Token replaced = Token.ofReplacedAdmin(old);
+                map.set(Token.FAMILY, replaced.grant().credential(), replaced);
+            };
+            new Rotation(cluster, machines, log, revoke).run(cluster.adminTokenFile(), _ -> {});
+        }
     }
 
     /** Restarts the pointer nodes, one at a time. */
     public void rotateSecret() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
-        new Rotation(cluster, machines, log)
+        new Rotation(cluster, machines, log, _ -> {})
                 .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, true).roll(cluster));
     }
 

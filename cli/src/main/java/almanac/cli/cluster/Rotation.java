@@ -18,8 +18,11 @@ final class Rotation {
     private final ClusterConfig cluster;
     private final Machines machines;
     private final Consumer<String> log;
+    private final Consumer<String> revoke;
 
-    Rotation(ClusterConfig cluster, Machines machines, Consumer<String> log) {
+    /** {@code revoke} gets the old secret once all nodes use the new one, to stop what was begun with it. */
+    Rotation(ClusterConfig cluster, Machines machines, Consumer<String> log, Consumer<String> revoke) {
+        this.revoke = revoke;
         this.cluster = cluster;
         this.machines = machines;
         this.log = log;
@@ -41,6 +44,7 @@ final class Rotation {
             file.useNew();
         }
         restart.run(distribute(file.path()));
+        file.accepted().stream().skip(1).forEach(revoke);
         file.retireOld();
         distribute(file.rotationPath());
     }

@@ -181,6 +181,62 @@ class RightsTest extends ApiContract {
     }
 
     @Test
+    void editAccessTakesNoPartInAnUploadThatItCouldNotHaveOpened() {
+        replace("", PRICES).ok();
+        Http job = issue(admin, "{'access':'edit'}");
+        String opened = open("?allow_schema_change=true");
+
+        job.with("Idempotency-Key", "part").put(opened + "/parts/1", "sku\na\n").fails(403, "forbidden");
+        http.with("Idempotency-Key", "part")
+                .put(opened + "/parts/1", "sku,name\na,Apple\n")
+                .ok();
+        job.with("Idempotency-Key", "end")
+                .post(opened + "/commit", "{'parts':1}")
+                .fails(403, "forbidden");
+        job.delete(opened).fails(403, "forbidden");
+        http.with("Idempotency-Key", "end")
+                .post(opened + "/commit", "{'parts':1}")
+                .ok();
+        assertThat(rows()).containsExactly("a,Apple");
+
+        String plain = open("");
+        job.put(plain + "/parts/1", "sku,name\nb,Bean\n").ok();
+        job.post(plain + "/commit", "{'parts':1}").ok();
+        assertThat(rows()).containsExactly("b,Bean");
+    }
+
+    @Test
+    void editAccessEmptiesNoTableByAMergeOrAnUndo() {
+        String undo = table + "/uploads/"
+                + replace("", PRICES).ok().required("upload").asString() + "/undo";
+        Http job = issue(admin, "{'access':'edit'}");
+        String merge = table + "/merge?delete_column=gone";
+        String header = "sku,name,price,gone\n";
+
+        job.post(undo, "").fails(403, "forbidden");
+        job.post(merge, header + "a,,,true\nb,,,true\nc,,,true\n").fails(403, "forbidden");
+        job.post(merge, header + "a,,,true\nb,,,true\n").ok();
+
+        assertThat(rows()).containsExactly("c,Corn,3");
+    }
+
+    @Test
+    void fileThatIsSavedAsEditsRemovesNoMoreThanTheTableAllows() {
+        long version = replace("", PRICES).version();
+        http.patch(table, "{'max_removed_percent':40}").ok();
+        Http job = issue(admin, "{'access':'edit'}");
+        String asEdits = table + "/replace?as_edits=true&base=" + version;
+        String oneRow = "sku,name,price\na,Apple,1\n";
+
+        job.post(asEdits, oneRow).fails(409, "too_many_removed");
+        job.post(asEdits + "&allow_shrink=true", oneRow).fails(403, "forbidden");
+        assertThat(rows()).hasSize(3);
+
+        http.post(asEdits + "&allow_shrink=true", oneRow).ok();
+        assertThat(rows()).containsExactly("a,Apple,1");
+    }
+
+    @Test
     void managerMakesTokensThatOutlastItsRevocationButNotItsExpiry() {
         Http manager = issue(admin, "{'access':'manage','expires_in':3600}");
         JsonNode own = manager.get("/v1/whoami").ok();
@@ -261,6 +317,14 @@ class RightsTest extends ApiContract {
                 new Kind("manage", "another", true),
                 admin.as(foreign.required("token").asString()));
         return kinds;
+    }
+
+    private String open(String query) {
+        return table + "/uploads/"
+                + http.post(table + "/uploads" + query, "")
+                        .ok()
+                        .required("upload")
+                        .asString();
     }
 
     private Http issue(Http maker, String order) {

@@ -176,7 +176,7 @@ public final class Members {
         return requireNonNull(byRole.get(role));
     }
 
-    List<String> all() {
+    public List<String> all() {
         return byRole.values().stream()
                 .flatMap(List::stream)
                 .distinct()

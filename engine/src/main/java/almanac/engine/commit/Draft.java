@@ -159,7 +159,7 @@ final class Draft implements AutoCloseable {
         }
         Outcome outcome;
         try {
-            authorize(request.token());
+            authorize(request.credential());
             requireTenantOf(request);
             outcome = decide.get();
         } catch (AlmanacException e) {
@@ -190,11 +190,10 @@ final class Draft implements AutoCloseable {
     }
 
     /** Throws if the writer's token is revoked. Otherwise the swap fails if it is by then, whatever the mirror says. */
-    void authorize(String token) {
-        if (Token.isIssued(token) && !authorized.contains(token)) {
-            transaction.require(
-                    Token.unrevoked(node.catalog(), token, node.scheduler().wallMillis()));
-            authorized.add(token);
+    void authorize(String credential) {
+        if (!authorized.contains(credential)) {
+            transaction.require(Token.unrevoked(node, credential));
+            authorized.add(credential);
         }
     }
 

@@ -160,7 +160,7 @@ final class UploadOperations {
                 return null;
             }
             check(upload, built);
-            upload.checks().checkGuards(table, built);
+            checkGuards(upload, built);
             work = catchUp(new Prepared(
                     table, built, Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false)));
         } catch (TooWideException _) {
@@ -238,7 +238,7 @@ final class UploadOperations {
                 return new Outcome.Behind();
             }
             work = catchUp(wouldCrossReplace(sent.replacement()) ? sent.asDifference() : sent);
-            upload.checks().checkGuards(table, work.replacement());
+            checkGuards(upload, work.replacement());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
@@ -307,6 +307,13 @@ final class UploadOperations {
         upload.checks().check(table, replacement);
         if (EditRights.bind(node.catalog(), upload)) {
             EditRights.checkColumns(table, replacement);
+        }
+    }
+
+    private void checkGuards(Upload upload, Replacement replacement) {
+        upload.checks().checkGuards(table, replacement);
+        if (EditRights.bind(node.catalog(), upload)) {
+            EditRights.checkRows(table, replacement);
         }
     }
 

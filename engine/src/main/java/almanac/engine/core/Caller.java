@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     the key stands for, so a retry may add it
  * @param tenantId the id that the tenant had when the write was first sent, if the writer told it
  * @param actor the person that the token acts for, or empty. A retry may name another
+ * @param credential the name of the record whose revocation stops the write. It is the token's id, except for the admin's
  */
 public record Caller(
         String token,
@@ -21,9 +22,10 @@ public record Caller(
         byte @Nullable [] asSent,
         boolean abandonsHistory,
         @Nullable Long tenantId,
-        String actor) {
+        String actor,
+        String credential) {
     public Caller(String token, String idempotencyKey, boolean isKeyOwn) {
-        this(token, idempotencyKey, isKeyOwn, null, false, null, "");
+        this(token, idempotencyKey, isKeyOwn, null, false, null, "", token);
     }
 
     public Caller(String token, String idempotencyKey) {
@@ -37,16 +39,20 @@ public record Caller(
         }
     }
 
+    public Caller provenBy(String name) {
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, tenantId, actor, name);
+    }
+
     public Caller sentAs(byte @Nullable [] digest) {
-        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory, tenantId, actor);
+        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory, tenantId, actor, credential);
     }
 
     public Caller abandoningHistory(boolean abandons) {
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons, tenantId, actor);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons, tenantId, actor, credential);
     }
 
     public Caller inTenant(@Nullable Long id) {
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, id, actor);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, id, actor, credential);
     }
 
     public Caller actingFor(String person) {
@@ -54,6 +60,6 @@ public record Caller(
             throw ErrorCode.INVALID_REQUEST.because(
                     "An Almanac-Actor has at most " + Limits.ACTOR_BYTES + " bytes, once it is decoded.");
         }
-        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, tenantId, person);
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandonsHistory, tenantId, person, credential);
     }
 }

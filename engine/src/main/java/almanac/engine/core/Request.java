@@ -25,8 +25,11 @@ public record Request(
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandonsHistory,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tenantId,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) String actor) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String actor,
+        String credential) {
+    /** An earlier release's upload has no credential. */
     public Request {
+        credential = requireNonNullElse(credential, token);
         actor = requireNonNullElse(actor, "");
     }
 
@@ -46,7 +49,8 @@ public record Request(
                 caller.asSent(),
                 caller.abandonsHistory(),
                 caller.tenantId(),
-                caller.actor());
+                caller.actor(),
+                caller.credential());
     }
 
     /**
@@ -64,7 +68,8 @@ public record Request(
                 bare.asSent,
                 bare.abandonsHistory,
                 bare.tenantId,
-                bare.actor);
+                bare.actor,
+                bare.credential);
     }
 
     /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
@@ -77,7 +82,8 @@ public record Request(
                 null,
                 false,
                 caller.tenantId(),
-                caller.actor());
+                caller.actor(),
+                caller.credential());
     }
 
     public static boolean isOfUnread(byte @Nullable [] digest) {

@@ -61,7 +61,7 @@ public record ChangedExport(
                 gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
                 preview,
                 file.skipped());
-        upload.checks().checkRows(export.baseRows(), file.file());
+        upload.checks().checkRows(export.baseRows(), preview.removed(), file.file());
         gathered.checkLimits(preview);
         // The edits keep all of the table's files, and this node may still have what the store has lost.
         node.damage().requireSound(upload.table(), node.table(upload.table()).files());

@@ -1,11 +1,14 @@
 package almanac.engine.protocol;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Settings;
+import almanac.engine.node.Node;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.Token;
@@ -13,15 +16,33 @@ import almanac.format.snapshot.Table;
 
 /**
  * What an upload may not do if a token with only edit access opens or commits it. The committer checks it at both steps, under
- * the table's settings of that moment, in a swap that requires the token's record.
+ * the table's settings of that moment, in a swap that requires the token's record. Nor may such a token take part in
+ * an upload that it could not have opened.
  */
 public final class EditRights {
     private EditRights() {}
 
     public static boolean bind(Catalog catalog, Upload upload) {
-        return upload.tokens().stream()
-                .map(id -> catalog.get(Token.FAMILY, id))
-                .anyMatch(token -> token != null && token.grant().access() == Grant.Access.EDIT);
+        return upload.tokens().stream().anyMatch(credential -> binds(catalog, credential));
+    }
+
+    public static boolean binds(Catalog catalog, String credential) {
+        Token token = catalog.get(Token.FAMILY, credential);
+        return token != null && token.grant().access() == Grant.Access.EDIT;
+    }
+
+    /** For a part, a commit or an abort. */
+    public static void checkTakingPart(Node node, Upload upload) {
+        if (upload.kind() == Upload.Kind.RESTORE || upload.kind() == Upload.Kind.COLUMNS) {
+            throw lacking("take part in a restore or a change of columns");
+        }
+        Placement settings = node.catalog().get(Placement.FAMILY, upload.table().toString());
+        checkOptions(
+                upload.options(),
+                upload.plan(),
+                node.table(upload.table()),
+                requireNonNullElse(settings, Placement.DEFAULT),
+                node.settings());
     }
 
     public static void checkOptions(
@@ -52,6 +73,13 @@ public final class EditRights {
     public static void checkColumns(Table current, Replacement replacement) {
         if (!replacement.renames().isEmpty() || !current.schema().hasShapeOf(replacement.schema())) {
             throw lacking("change a table's columns");
+        }
+    }
+
+    /** A merge and an undo need no allow_empty to leave a file without rows. The replacement is up to date with the table. */
+    public static void checkRows(Table current, Replacement replacement) {
+        if (replacement.file().rows() == 0 && current.base().file().rows() > 0) {
+            throw lacking("take all rows out of a table's file");
         }
     }
 

@@ -41,7 +41,7 @@ public final class KeyedWrites {
         if (earlier != null && earlier.isFinal()) {
             return unlessRefused(earlier.replayFor(request));
         }
-        Token.unrevoked(node.catalog(), request.token(), node.scheduler().wallMillis());
+        Token.unrevoked(node, request.credential());
         return null;
     }
 
@@ -98,11 +98,7 @@ public final class KeyedWrites {
      */
     public Outcome withoutKey(Request request, Function<Transaction, Outcome> plan, BooleanSupplier hasLanded) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            Transaction transaction = new Transaction();
-            if (Token.isIssued(request.token())) {
-                transaction.require(Token.unrevoked(
-                        node.catalog(), request.token(), node.scheduler().wallMillis()));
-            }
+            Transaction transaction = new Transaction().require(Token.unrevoked(node, request.credential()));
             Outcome outcome = plan.apply(transaction);
             if (node.catalog().swap(transaction) || hasLanded.getAsBoolean()) {
                 return outcome;

@@ -83,7 +83,7 @@ public record Upload(
      * @param parts how many the client committed
      *
      * @param attempts an id for each process that has taken it on, and another after each failure of its own
-     * @param committedBy the id of the token that committed the parts. Null before that, and in an earlier release's record
+     * @param committedBy the credential of the token that committed the parts. Null before that, and in an earlier release's record
      */
     public record Progress(
             State state,
@@ -177,9 +177,9 @@ public record Upload(
                 || problem.code() == ErrorCode.CONFLICT;
     }
 
-    /** The ids of the tokens that opened and committed it. It is refused if one of them is revoked. */
+    /** The credentials of the tokens that opened and committed it. It is refused if one of them is revoked. */
     public List<String> tokens() {
-        return Stream.of(request.token(), progress.committedBy())
+        return Stream.of(request.credential(), progress.committedBy())
                 .filter(Objects::nonNull)
                 .toList();
     }

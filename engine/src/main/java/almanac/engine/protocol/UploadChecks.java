@@ -207,12 +207,13 @@ public final class UploadChecks {
         }
     }
 
-    /** For a file that was exported with so many rows. */
-    void checkRows(long exportedRows, FileLayer file) {
+    /** For a file that was exported with so many rows, and now lacks some of them. */
+    void checkRows(long exportedRows, long removed, FileLayer file) {
         FileGuards.checkExpected(options.ruleOptions().expectRows(), file.rows());
         if (guardsShrink()) {
             FileGuards.checkShrink(exportedRows, true, file.rowsAsSent(), file.endsWithLineBreak(), false);
         }
+        FileGuards.checkRemoved(removed, exportedRows, policy.effectiveMaxRemovedPercent());
     }
 
     /** Whether its file may be committed only once its changes have been counted. */

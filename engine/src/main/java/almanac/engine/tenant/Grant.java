@@ -3,6 +3,7 @@ package almanac.engine.tenant;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables null if it covers all of the tenant's
  * @param expiresMillis null if it lasts until it is revoked
  * @param madeBy the id of the token that made it, unless that was the admin's
+ * @param adminMark tells one admin token from the next, since all have the same id. Null for other tokens
  */
 public record Grant(
         String token,
@@ -21,8 +23,9 @@ public record Grant(
         Access access,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> tables,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresMillis,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String madeBy) {
-    public static final Grant ADMIN = admin();
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String madeBy,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String adminMark) {
+    public static final Grant ADMIN = new Grant("admin", null, Access.ADMIN, null, null, null, null);
 
     /** Each includes those before it. */
     public enum Access {
@@ -40,8 +43,15 @@ public record Grant(
         }
     }
 
-    static Grant admin() {
-        return new Grant("admin", null, Access.ADMIN, null, null, null);
+    /** Of the admin token with that hash. */
+    static Grant admin(byte[] hash) {
+        String mark = ADMIN.token + "." + HexFormat.of().formatHex(hash, 0, 8);
+        return new Grant(ADMIN.token, null, Access.ADMIN, null, null, null, mark);
+    }
+
+    /** The name of the {@link Token} record that can end it. */
+    public String credential() {
+        return adminMark != null ? adminMark : token;
     }
 
     /** For what belongs to the tenant as a whole. A listing must also leave out the tables that it doesn't cover. */

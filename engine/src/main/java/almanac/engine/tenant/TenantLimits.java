@@ -82,6 +82,7 @@ public final class TenantLimits {
                 throw Budget.tooMany("A tenant's limits can be changed " + MAX_REMEMBERED
                         + " times while idempotency keys last. Try again later.");
             }
+            transaction.require(Token.unrevoked(node, caller.credential()));
             changes.add(new Change(key, fingerprint, node.catalog().revision()));
             Map<String, Long> next = new TreeMap<>(overrides(tenant));
             set.forEach((limit, value) -> next.put(limit.label(), value));

@@ -44,6 +44,7 @@ public final class Tenants {
                 throw ErrorCode.UNAVAILABLE.because("The tenant " + tenant + " is still being deleted. Try again.");
             }
             if (was == null || was.state() == Tenant.State.DELETED) {
+                transaction.require(Token.unrevoked(node, caller.credential()));
                 TenantId.require(catalog, tenant, caller.tenantId(), transaction);
                 // Its id must rise, whatever this node's clock says.
                 long createdMillis = Math.max(node.scheduler().wallMillis(), was == null ? 0 : was.createdMillis() + 1);
@@ -74,7 +75,9 @@ public final class Tenants {
                 if (record.get().state() == Tenant.State.LIVE) {
                     TenantId.require(catalog, tenant, caller.tenantId(), transaction);
                 }
-                transaction.replace(record, record.get().deletedBy(key));
+                transaction
+                        .require(Token.unrevoked(node, caller.credential()))
+                        .replace(record, record.get().deletedBy(key));
             }
         });
         if (TenantKeys.find(catalog, tenant, key) == NONE_TO_DELETE) {

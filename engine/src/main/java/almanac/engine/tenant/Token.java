@@ -2,10 +2,11 @@ package almanac.engine.tenant;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Sha256;
+import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +32,23 @@ public record Token(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long revokedMillis) {
     public static final Family<Token> FAMILY = Family.of("token/", Token.class);
 
-    /** False for the admin token, which can't be revoked. */
+    /** False for the admin token. */
     public static boolean isIssued(String id) {
         return !id.equals(Grant.ADMIN.token());
     }
 
+    /** The record that stops the writes of an admin token which was replaced. Its name is its grant's credential. */
+    public static Token ofReplacedAdmin(String adminToken) {
+        return new Token(Grant.admin(Sha256.of(adminToken)), new byte[0], true, "", null, null, false, null, null);
+    }
+
     /** Throws if the mirror shows a writer's token revoked or expired. Otherwise returns the condition that it is unchanged. */
-    public static PointerStore.Condition unrevoked(Catalog catalog, String id, long wallMillis) {
-        Versioned<Token> token = catalog.read(FAMILY, id);
-        if (token.value() != null && token.get().hasEnded(wallMillis)) {
-            throw ErrorCode.UNAUTHORIZED.because("The token " + id
-                    + ", which began this write, has been revoked or has expired. Send it again with a valid one.");
+    public static PointerStore.Condition unrevoked(Node node, String credential) {
+        Versioned<Token> token = node.catalog().read(FAMILY, credential);
+        if (token.value() != null && token.get().hasEnded(node)) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    "The token " + token.get().grant().token()
+                            + ", which began this write, has been revoked or has expired. Send it again with a valid one.");
         }
         return token.unchanged();
     }
@@ -50,12 +57,14 @@ public record Token(
         return !revoked && Boolean.TRUE.equals(suspended);
     }
 
-    boolean works(long wallMillis) {
-        return !hasEnded(wallMillis) && !isSuspended();
+    boolean works(Node node) {
+        return !hasEnded(node) && !isSuspended();
     }
 
-    boolean hasEnded(long wallMillis) {
-        return revoked || grant.hasExpired(wallMillis);
+    boolean hasEnded(Node node) {
+        return revoked
+                || grant.hasExpired(node.scheduler().wallMillis())
+                || node.tokenTimers().hasRunOut(grant.token());
     }
 
     /** The largest number if it has no end. */

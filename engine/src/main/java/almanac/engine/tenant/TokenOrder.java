@@ -62,6 +62,7 @@ public record TokenOrder(
         if (seconds != null) {
             expires = Math.min(wallMillis + 1000 * seconds, Objects.requireNonNullElse(expires, Long.MAX_VALUE));
         }
-        return new Grant(id, tenant, access, tables, expires, Token.isIssued(maker.token()) ? maker.token() : null);
+        return new Grant(
+                id, tenant, access, tables, expires, Token.isIssued(maker.token()) ? maker.token() : null, null);
     }
 }

@@ -10,6 +10,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Sha256;
+import almanac.engine.node.Node;
 import almanac.engine.port.Scheduler;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -39,6 +40,7 @@ public final class Tokens {
     /** Each has a grant of its own, by which a connection that outlives it is told apart. */
     private record Admin(byte[] hash, Grant grant) {}
 
+    private final Node node;
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Revocations revocations;
@@ -47,11 +49,12 @@ public final class Tokens {
     /** The current one first. There are two while it is rotated. */
     private volatile List<Admin> admins = List.of();
 
-    public Tokens(Scheduler scheduler, Catalog catalog, Revocations revocations, long retryMillis, String adminToken) {
-        this.scheduler = scheduler;
-        this.catalog = catalog;
+    public Tokens(Node node, Revocations revocations, String adminToken) {
+        this.node = node;
+        this.scheduler = node.scheduler();
+        this.catalog = node.catalog();
         this.revocations = revocations;
-        this.retryMillis = retryMillis;
+        this.retryMillis = node.settings().idempotencyMillis();
         useAdminTokens(List.of(adminToken));
     }
 
@@ -59,7 +62,7 @@ public final class Tokens {
     public void useAdminTokens(List<String> tokens) {
         admins = tokens.stream()
                 .map(Sha256::of)
-                .map(hash -> requireNonNullElse(adminWith(hash), new Admin(hash, Grant.admin())))
+                .map(hash -> requireNonNullElse(adminWith(hash), new Admin(hash, Grant.admin(hash))))
                 .toList();
     }
 
@@ -74,9 +77,7 @@ public final class Tokens {
         // By then the copies of an earlier tenant with the same name have stopped answering.
         Token known =
                 catalog.servesLookups() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
-        return known != null && known.works(scheduler.wallMillis()) && MessageDigest.isEqual(hash, known.hash())
-                ? known.grant()
-                : null;
+        return known != null && known.works(node) && MessageDigest.isEqual(hash, known.hash()) ? known.grant() : null;
     }
 
     /** Whether a grant that was recognised earlier still holds; any thread. */
@@ -98,7 +99,7 @@ public final class Tokens {
             // Another node has vouched for it.
             return !grant.hasExpired(scheduler.wallMillis());
         }
-        return known == null ? grant.madeBy() == null : known.works(scheduler.wallMillis());
+        return known == null ? grant.madeBy() == null : known.works(node);
     }
 
     /** For a request that has waited since its token was recognised; any thread. */
@@ -194,7 +195,7 @@ public final class Tokens {
         catalog.sync();
         Stream<Token> tokens = catalog.stream(Token.FAMILY, "", requireNonNullElse(cursor, ""))
                 .map(Versioned::get)
-                .filter(token -> !token.hasEnded(scheduler.wallMillis()) && wanted.test(token.grant()));
+                .filter(token -> !token.hasEnded(node) && wanted.test(token.grant()));
         return Page.of(tokens, limit, token -> token.grant().token());
     }
 
@@ -222,20 +223,23 @@ public final class Tokens {
                         && tenant.name().equals(token.get().grant().tenant()))
                 .map(Versioned::name)
                 .toList();
-        if (!catalog.holds(tenant.unchanged())) {
-            return;
+        if (catalog.holds(tenant.unchanged())) {
+            revokeEach(ids);
         }
+    }
+
+    void revokeEach(List<String> ids) {
         ids.stream().gather(Gatherers.windowFixed(TOKENS_PER_SWAP)).forEach(some -> {
             catalog.update(transaction -> some.stream()
                     .map(id -> catalog.read(Token.FAMILY, id))
-                    .filter(token -> token.value() != null)
+                    .filter(token -> token.value() != null && !token.get().revoked())
                     .forEach(token -> transaction.replace(token, token.get().revoke(scheduler.wallMillis()))));
             revocations.announce(some);
         });
     }
 
     /** Ends the suspension of these tokens, or with null of all, and returns how many had one. Safe to repeat. */
-    public int resume(@Nullable List<String> ids) {
+    public int resume(Grant caller, @Nullable List<String> ids) {
         catalog.sync();
         Stream<Versioned<Token>> named = ids == null
                 ? catalog.stream(Token.FAMILY, "", "")
@@ -245,10 +249,15 @@ public final class Tokens {
                 .toList();
         suspended.stream()
                 .gather(Gatherers.windowFixed(TOKENS_PER_SWAP))
-                .forEach(some -> catalog.update(transaction -> some.stream()
-                        .map(id -> catalog.read(Token.FAMILY, id))
-                        .filter(token -> token.value() != null && token.get().isSuspended())
-                        .forEach(token -> transaction.replace(token, token.get().resume()))));
+                .forEach(some -> catalog.update(transaction -> {
+                    authorize(caller, transaction);
+                    some.stream()
+                            .map(id -> catalog.read(Token.FAMILY, id))
+                            .filter(token ->
+                                    token.value() != null && token.get().isSuspended())
+                            .forEach(token ->
+                                    transaction.replace(token, token.get().resume()));
+                }));
         return suspended.size();
     }
 
@@ -280,9 +289,7 @@ public final class Tokens {
     }
 
     private void authorize(Grant caller, Transaction transaction) {
-        if (Token.isIssued(caller.token())) {
-            transaction.require(Token.unrevoked(catalog, caller.token(), scheduler.wallMillis()));
-        }
+        transaction.require(Token.unrevoked(node, caller.credential()));
     }
 
     private static AlmanacException notFound(String id) {

@@ -59,6 +59,6 @@ public final class CutFiles {
     private static boolean isSame(Request one, Request other) {
         return Arrays.equals(one.key(), other.key())
                 && Arrays.equals(one.digest(), other.digest())
-                && one.token().equals(other.token());
+                && one.credential().equals(other.credential());
     }
 }

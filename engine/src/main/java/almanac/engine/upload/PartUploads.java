@@ -20,6 +20,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
+import almanac.engine.protocol.EditRights;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Part;
@@ -103,7 +104,7 @@ public final class PartUploads {
         Request request = Request.of(caller, new Put(id, number), encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
         return log.inSlot(table, () -> {
-            Outcome outcome = keyed.earlier(table, request);
+            Outcome outcome = earlierOrAdmit(table, request, id);
             try {
                 if (outcome == null) {
                     Attempt attempt =
@@ -140,6 +141,25 @@ public final class PartUploads {
             }
             throw Request.keyReused();
         });
+    }
+
+    /** The request's earlier outcome, or null if it has none and its token may take part in the upload. */
+    private @Nullable Outcome earlierOrAdmit(TableName table, Request request, long id) {
+        Outcome outcome = keyed.earlier(table, request);
+        if (outcome == null) {
+            admit(table, request, id);
+        }
+        return outcome;
+    }
+
+    /** Its refusal neither ends the upload nor binds the key. The mirror must have passed a barrier since the request came. */
+    private void admit(TableName table, Request request, long id) {
+        if (EditRights.binds(node.catalog(), request.credential())) {
+            Upload upload = node.catalog().get(Upload.FAMILY, Ids.text(id));
+            if (upload != null && upload.table().equals(table)) {
+                EditRights.checkTakingPart(node, upload);
+            }
+        }
     }
 
     /** Whether a body that nobody has read has the bytes of a saved part. */
@@ -261,7 +281,7 @@ public final class PartUploads {
      */
     public UploadResult commitSame(TableName table, Caller caller, long id, String digest, Encoding encoding) {
         Request request = Request.of(caller, new Repeat(id, digest), encoding);
-        Outcome outcome = keyed.earlier(table, request);
+        Outcome outcome = earlierOrAdmit(table, request, id);
         if (outcome == null) {
             Outcome.Ended end = log.record(table, id).value() == null
                     ? log.end(table, id)
@@ -276,7 +296,7 @@ public final class PartUploads {
     }
 
     private Outcome.Ended repeat(Versioned<Upload> record, Caller caller, String digest, Encoding encoding) {
-        Upload upload = record.get().at(Upload.Progress.repeating(node.id(), caller.token()));
+        Upload upload = record.get().at(Upload.Progress.repeating(node.id(), caller.credential()));
         if (!Part.all(node.catalog(), upload.id()).isEmpty()) {
             throw ErrorCode.FILE_UNKNOWN.because("The upload has parts already. Send the rest, and commit them.");
         }
@@ -307,7 +327,7 @@ public final class PartUploads {
     /** Aborts an upload unless it has ended, and returns its end. */
     public Outcome.Ended abort(TableName table, Caller caller, long id) {
         Request request = Request.of(caller, new Abort(id));
-        Outcome outcome = keyed.earlier(table, request);
+        Outcome outcome = earlierOrAdmit(table, request, id);
         if (outcome == null) {
             Outcome end = log.abort(table, id).withoutReport();
             outcome = keyed.once(table, request, _ -> end);
@@ -322,6 +342,7 @@ public final class PartUploads {
         }
         Request request = Request.of(caller, new Finish(id, parts));
         node.catalog().sync();
+        keyed.checkUnlessRetried(table, request, () -> admit(table, request, id));
         Outcome outcome = keyed.once(table, request, transaction -> freeze(table, caller, id, parts, transaction));
         if (outcome instanceof Outcome.Ended ended) {
             return lastWord(ended);
@@ -345,7 +366,7 @@ public final class PartUploads {
         }
         if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
             checkParts(id, parts);
-            transaction.replace(record, upload.at(Upload.Progress.frozen(node.id(), parts, caller.token())));
+            transaction.replace(record, upload.at(Upload.Progress.frozen(node.id(), parts, caller.credential())));
         } else if (upload.progress().parts() != parts) {
             throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
         }

@@ -7,11 +7,14 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limit;
 import almanac.engine.protocol.Edit;
 import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Token;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import java.util.List;
@@ -52,6 +55,34 @@ class RevocationsTest {
             swap.release();
 
             assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(edit));
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void adminsSwapThatIsOvertakenByARotationFails() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Grant admin = scene.front.engine.tokens().recognize("admin");
+            Caller caller = new Caller(admin.token(), "key").provenBy(admin.credential());
+            Network.Hold swap = scene.network.holdRequests(starting("swap table/"));
+            CompletableFuture<?> edit = scene.front.serve(engine -> Scene.edit(engine, TABLE, caller, PATCH));
+            scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
+            Token replaced = Token.ofReplacedAdmin("admin");
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(new Transaction()
+                        .replace(catalog.read(Token.FAMILY, replaced.grant().credential()), replaced));
+            });
+            swap.release();
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(edit));
+            assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> {
+                        engine.tenants().create("late", caller);
+                        return true;
+                    }));
             assertThat(scene.rows()).containsExactly("k0,1");
         });
     }

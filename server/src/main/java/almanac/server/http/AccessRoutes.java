@@ -144,7 +144,7 @@ final class AccessRoutes {
         return exchange.withJson(json -> {
             Fields body = json == null ? Fields.NONE : Fields.ofObject(json, "The body", List.of("ids"));
             List<String> ids = body.get("ids") == null ? null : body.texts("ids");
-            return exchange.run(() -> Map.of("resumed", engine.tokens().resume(ids)), Reply::json);
+            return exchange.run(() -> Map.of("resumed", engine.tokens().resume(exchange.grant(), ids)), Reply::json);
         });
     }
 

@@ -229,6 +229,7 @@ final class Exchange {
     Caller caller() {
         String actor = request.getHeader(ACTOR);
         return keyedCaller()
+                .provenBy(grant().credential())
                 .inTenant(TenantCheck.idIn(request))
                 .actingFor(actor == null ? "" : StrictText.percentDecoded(actor))
                 .abandoningHistory(options.flag(Route.ABANDON_HISTORY, false));

@@ -1,0 +1,86 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.HOUR_MILLIS;
+import static almanac.engine.simulation.Scene.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.TokenOrder;
+import almanac.engine.tenant.Tokens;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TokenExpiryTest {
+    private static final long SECONDS = 20;
+
+    @Test
+    void clocksThatAreSetBackGiveATokenNoMoreTime() {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(1, "1"));
+            Tokens.Issued token = issue(scene);
+            Machine cutOff = scene.cluster.machine("serve-1");
+            scene.isolate(cutOff);
+            scene.cluster.machines.forEach(machine -> machine.life.wallOffsetMillis -= HOUR_MILLIS);
+
+            scene.outside.sleep(1000 * SECONDS - 1000);
+            assertThat(scene.cluster.machines).allMatch(machine -> knows(machine, token));
+            scene.outside.sleep(1000);
+
+            assertThat(scene.cluster.machines).noneMatch(machine -> knows(machine, token));
+            List<Edit> patch = List.of(Edit.of(Edit.Op.PATCH, "k0", Map.of("a", "2")));
+            Scene.assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> Scene.edit(engine, TABLE, new Caller(token.id(), "key"), patch)));
+        });
+    }
+
+    @Test
+    void nodesThatStartWithTheirClocksBehindReviveNoToken() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            scene.outside.sleep(1000 * SECONDS + 2000);
+
+            scene.cluster.machines.forEach(machine -> restartWithClock(machine, -HOUR_MILLIS));
+            scene.outside.sleep(5000);
+
+            assertThat(scene.cluster.machines).noneMatch(machine -> knows(machine, token));
+        });
+    }
+
+    @Test
+    void clocksThatRunAheadForAWhileEndNoTokenForGood() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine restarted = scene.cluster.machine("build-1");
+            scene.cluster.machines.forEach(machine -> machine.life.wallOffsetMillis += HOUR_MILLIS);
+            restartWithClock(restarted, HOUR_MILLIS);
+            scene.outside.sleep(5000);
+
+            scene.cluster.machines.forEach(machine -> machine.life.wallOffsetMillis -= HOUR_MILLIS);
+
+            assertThat(scene.cluster.machines).allMatch(machine -> machine == restarted || knows(machine, token));
+        });
+    }
+
+    private static void restartWithClock(Machine machine, long aheadMillis) {
+        machine.crash();
+        machine.start();
+        machine.life.wallOffsetMillis += aheadMillis;
+    }
+
+    private static boolean knows(Machine machine, Tokens.Issued token) {
+        return machine.engine.tokens().recognize(token.token()) != null;
+    }
+
+    private static Tokens.Issued issue(Scene scene) {
+        scene.outside.sleep(1000);
+        TokenOrder order = new TokenOrder(TABLE.tenant(), Grant.Access.WRITE, null, null, SECONDS);
+        Tokens.Issued token = scene.call(engine -> engine.tokens().issue(Grant.ADMIN, order, "key", "salt"));
+        scene.outside.sleep(500);
+        return token;
+    }
+}
