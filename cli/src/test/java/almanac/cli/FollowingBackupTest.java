@@ -10,6 +10,9 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
+import almanac.server.backup.Recovery;
+import almanac.server.backup.Target;
+import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -115,6 +118,24 @@ class FollowingBackupTest {
 
             assertRecovers(s3.environment(), target, rows(admin));
         }
+    }
+
+    @Test
+    void recoveryHasTheSettingsThatTheClusterLastRanWith() throws Exception {
+        follow(Map.of(), "saved");
+        ClusterConfig config = clusters.getFirst().config();
+        clusters.getFirst().down();
+        new ClusterConfig(config.folder(), config.nodes(), Map.of("on_clash", "refuse")).write();
+        clusters.getFirst().up();
+        // A follower on another machine has a file that nobody has changed.
+        config.write();
+        admin.table("acme/small").put("k1", Map.of("price", "edited"));
+
+        Installation.await("the backup has the new setting", () -> {
+            try (Target saved = Target.of(almanac.home().resolve("saved"))) {
+                return Recovery.of(saved).settings().equals(Map.of("on_clash", "refuse"));
+            }
+        });
     }
 
     @Test

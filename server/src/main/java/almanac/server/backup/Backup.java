@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Copies a running cluster as it was at one revision of the map, while it holds back the cleaner. */
 public final class Backup {
@@ -75,13 +76,9 @@ public final class Backup {
                     lineage = lineage.after(entry.lineage());
                 }
             }
-            Copier.Copied copied = new Copier(folder, store, tally).copy(contents.all(lineage, hold));
-            String file = folder.backupAt(copied.header().wallMillis());
-            try {
-                folder.complete(copied.draft(), file);
-            } finally {
-                Files.deleteIfExists(copied.draft());
-            }
+            Audit audit = new Audit(folder);
+            Copier.Copied copied = new Copier(folder, store, audit, tally).copyAll(contents.all(lineage, hold));
+            String file = publish(folder, audit, copied);
             Result result = Result.of(folder.locate(file), contents, copied, tally);
             if (!result.damaged().isEmpty()) {
                 return result;
@@ -100,17 +97,33 @@ public final class Backup {
         }
     }
 
-    /** Those that are neither among the first {@code kept}, nor among as many that hold every table. */
-    private static List<String> spare(BackupFolder folder, List<String> newestFirst, int kept) throws IOException {
-        List<String> spare = new ArrayList<>();
-        int whole = 0;
-        for (int index = 0; index < newestFirst.size(); index++) {
-            String file = newestFirst.get(index);
-            boolean isWhole = folder.headerOf(file).damaged().isEmpty();
-            if (isWhole ? whole++ >= kept : index >= kept) {
-                spare.add(file);
-            }
+    /** A file that turns out to lack objects, as when it arrived after another writer had deleted them, is taken back. */
+    private static String publish(BackupFolder folder, Audit audit, Copier.Copied copied) throws IOException {
+        String file;
+        try {
+            file = folder.backupAt(copied.header().wallMillis());
+            folder.complete(copied.draft(), file);
+        } finally {
+            Files.deleteIfExists(copied.draft());
         }
-        return spare;
+        List<Audit.Flaw> flaws = audit.of(file, copied.allObjects());
+        if (!flaws.isEmpty()) {
+            folder.vault().withdraw(file);
+        }
+        audit.requireNone(flaws);
+        return file;
+    }
+
+    /** Of the earlier backups, those that {@link Retention#spare} doesn't keep. */
+    private static List<String> spare(BackupFolder folder, List<String> newestFirst, int kept) throws IOException {
+        Set<String> objects = Set.copyOf(folder.vault().list(BackupFolder.OBJECTS));
+        List<Retention.Earlier> earlier = new ArrayList<>();
+        for (String file : newestFirst) {
+            boolean isSound =
+                    folder.objectsIfSound(file).filter(objects::containsAll).isPresent();
+            earlier.add(new Retention.Earlier(
+                    file, isSound, isSound ? folder.headerOf(file).damaged() : List.of()));
+        }
+        return Retention.spare(earlier, kept);
     }
 }

@@ -18,7 +18,7 @@ public sealed class BackupException extends RuntimeException {
         private static final long serialVersionUID = 1L;
 
         Ousted(String folder) {
-            super("another backup has taken over " + folder + ". Run only one there at a time");
+            super("the lock of " + folder + " was lost, to a stall or to another backup. Run only one there at a time");
         }
     }
 

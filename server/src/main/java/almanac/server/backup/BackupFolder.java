@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -28,6 +31,7 @@ import java.util.stream.Stream;
  * 20270105T120000.000Z-CHAIN-7.backup        the same, as a {@link Link} of a chain
  * steps/20270105T120002.000Z-CHAIN-8.step    what changed since point 7
  * objects/                                   data files and large runs
+ * intents/                                   in a bucket, the {@link Intents} of requests that have had no answer
  * recovered-at-VERSION                       an empty note of each recovery from this folder
  * </pre>
  */
@@ -36,6 +40,9 @@ record BackupFolder(Vault vault) {
     static final String SET_ASIDE = "Move it away, with a copy of objects/, where --keep would delete its files";
 
     static final String OBJECTS = "objects/";
+
+    /** The folder itself is the last. */
+    static final List<String> FOLDERS = List.of(OBJECTS, Link.STEPS, "");
 
     private static final String RECOVERED = "recovered-at-";
 
@@ -66,8 +73,27 @@ record BackupFolder(Vault vault) {
                 .toList();
     }
 
-    static List<Link> linksAmong(List<String> files) {
+    static List<Link> linksAmong(Collection<String> files) {
         return files.stream().flatMap(name -> Link.named(name).stream()).toList();
+    }
+
+    /** The files that a recovery of that full backup or step reads, in order. Empty if one of them is missing. */
+    static List<String> partsOf(String point, Collection<String> files) {
+        return Link.named(point)
+                .map(link ->
+                        link.madeOf(linksAmong(files)).stream().map(Link::name).toList())
+                .orElse(files.contains(point) ? List.of(point) : List.of());
+    }
+
+    /** The steps of chains whose full backups have all been deleted. Nothing can be recovered from them. */
+    static List<String> orphansAmong(Collection<String> files) {
+        List<Link> links = linksAmong(files);
+        Set<String> founded =
+                links.stream().filter(Link::isFull).map(Link::chain).collect(Collectors.toSet());
+        return links.stream()
+                .filter(link -> !founded.contains(link.chain()))
+                .map(Link::name)
+                .toList();
     }
 
     /** A name that no backup has, even if the clock has been here before. */
@@ -90,17 +116,19 @@ record BackupFolder(Vault vault) {
         }
     }
 
-    /** Publishes a backup's own file, once it has been read back and the names of its objects are safe. */
+    /** Publishes a backup's own file, once it has been read back and the names of its objects are safe. It may be tried again. */
     void complete(Path draft, String name) throws IOException {
-        if (Files.exists(draft)) {
+        if (!Files.notExists(draft)) {
+            Set<String> objects;
             try {
-                objectsIn(new BackupFile.Reader(draft.toString(), Files.newInputStream(draft)));
+                objects = objectsIn(new BackupFile.Reader(draft.toString(), Files.newInputStream(draft)));
             } catch (RuntimeException e) {
                 throw new BackupException("the new backup can't be read back, so none was made. " + e.getMessage());
             }
             vault.sync();
-            vault.requireLock();
-            vault.publish(draft, name);
+            vault.publish(draft, name, objects);
+        } else if (vault.stamp(name).isEmpty()) {
+            throw new BackupException(draft + " was deleted before it became " + locate(name) + ". Run it again");
         }
         vault.sync();
     }
@@ -119,22 +147,24 @@ record BackupFolder(Vault vault) {
         throw damaged(locate(objectOf(object)));
     }
 
-    /** Deletes these backups, and the objects that no other needs. If any other can't be read, it deletes nothing. */
+    /** Deletes these backups, any orphaned steps, and the objects that no other needs. If any other can't be read, it deletes nothing. */
     void delete(List<String> superseded) throws IOException {
+        List<String> files = files();
+        Set<String> going = new LinkedHashSet<>(superseded);
+        going.addAll(orphansAmong(files));
         Set<String> needed = new HashSet<>();
-        for (String file : files()) {
-            if (!superseded.contains(file)) {
+        for (String file : files) {
+            if (!going.contains(file)) {
                 needed.addAll(objectsOf(file));
             }
         }
-        deleteNow(superseded);
+        deleteNow(List.copyOf(going));
         deleteNow(vault.list(OBJECTS).stream()
                 .filter(object -> !needed.contains(object))
                 .toList());
     }
 
     void deleteNow(List<String> names) throws IOException {
-        vault.requireLock();
         vault.delete(names);
         vault.sync();
     }
@@ -160,6 +190,15 @@ record BackupFolder(Vault vault) {
         } catch (IOException | RuntimeException e) {
             throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
                     + " tell which files " + locate(file) + " needs. " + SET_ASIDE + ". " + e.getMessage());
+        }
+    }
+
+    /** The same, but empty if the file is missing or damaged. A failure to read it is thrown. */
+    Optional<Set<String>> objectsIfSound(String file) throws IOException {
+        try {
+            return Optional.of(objectsIn(open(file)));
+        } catch (NoSuchFileException | BackupException | CorruptFileException _) {
+            return Optional.empty();
         }
     }
 

@@ -1,37 +1,38 @@
 package almanac.server.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import almanac.format.keyed.FileRef;
 import almanac.server.s3.Bucket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A prefix in a bucket. Its lock is a file that the writer keeps changing, and that another takes once it stands still. */
+/** A prefix in a bucket. */
 final class BucketVault implements Vault {
     private static final Logger LOG = LoggerFactory.getLogger(BucketVault.class);
-    private static final String LOCK = "lock";
-    private static final long RENEW_SECONDS = 2;
-    private static final int STILL_SECONDS = 7;
 
     private final Bucket bucket;
-    private final String writer = UUID.randomUUID().toString();
+    private final Intents intents;
+    private volatile @Nullable BucketLock lock;
+    private volatile boolean knowsIntents;
 
     BucketVault(Bucket bucket) {
         this.bucket = bucket;
+        this.intents = new Intents(bucket);
     }
 
     @Override
@@ -41,57 +42,53 @@ final class BucketVault implements Vault {
 
     @Override
     public Closeable lock() throws IOException {
-        String found = readLock();
-        for (int second = 0; !found.isEmpty() && second < STILL_SECONDS; second++) {
-            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            if (!readLock().equals(found)) {
-                throw BackupFolder.busy(locate(""));
+        BucketLock taken = new BucketLock(bucket);
+        lock = taken;
+        try {
+            relock();
+            return taken;
+        } catch (IOException | RuntimeException e) {
+            try (taken) {
+                throw e;
             }
         }
-        writeLock();
-        ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("bucket-lock").daemon().factory());
-        var _ = renewals.scheduleWithFixedDelay(this::renew, RENEW_SECONDS, RENEW_SECONDS, TimeUnit.SECONDS);
-        return () -> {
-            renewals.close();
-            if (readLock().startsWith(writer)) {
-                bucket.delete(List.of(LOCK));
-            }
-        };
     }
 
-    @Override
-    public void requireLock() throws IOException {
-        if (!readLock().startsWith(writer)) {
+    private void requireLock() throws IOException {
+        if (!isLocked()) {
             throw new BackupException.Ousted(locate(""));
         }
     }
 
-    private void renew() {
-        try {
-            requireLock();
-            writeLock();
-        } catch (IOException | RuntimeException e) {
-            // The writer meets the same failure, and tells of it.
-            LOG.debug("the lock was not renewed", e);
+    @Override
+    public boolean relock() throws IOException {
+        if (isLocked()) {
+            return false;
         }
+        knowsIntents = false;
+        requireNonNull(lock).take();
+        intents.read();
+        knowsIntents = true;
+        return true;
     }
 
-    private void writeLock() throws IOException {
-        bucket.write(LOCK, (writer + " " + System.nanoTime()).getBytes(UTF_8));
-    }
-
-    private String readLock() throws IOException {
-        try (InputStream in = bucket.read(LOCK)) {
-            return new String(in.readNBytes(100), UTF_8);
-        } catch (NoSuchFileException _) {
-            return "";
-        }
+    private boolean isLocked() throws IOException {
+        return knowsIntents && requireNonNull(lock).isHeld();
     }
 
     @Override
     public List<String> list(String folder) throws IOException {
+        return List.copyOf(stamps(folder).keySet());
+    }
+
+    @Override
+    public SortedMap<String, String> stamps(String folder) throws IOException {
         return bucket.list(folder);
+    }
+
+    @Override
+    public Optional<String> stamp(String name) throws IOException {
+        return bucket.stamp(name);
     }
 
     @Override
@@ -101,7 +98,18 @@ final class BucketVault implements Vault {
 
     @Override
     public boolean has(String name, FileRef file) throws IOException {
-        return bucket.size(name).orElse(-1) == file.length();
+        Path copy = draft();
+        try {
+            try (InputStream in = bucket.read(name);
+                    OutputStream out = Files.newOutputStream(copy)) {
+                in.transferTo(out);
+            }
+            return DiskVault.isIntact(copy, file);
+        } catch (NoSuchFileException _) {
+            return false;
+        } finally {
+            Files.deleteIfExists(copy);
+        }
     }
 
     @Override
@@ -111,13 +119,45 @@ final class BucketVault implements Vault {
 
     @Override
     public void publish(Path draft, String name) throws IOException {
-        bucket.write(name, draft);
+        bucket.write(name, draft, Instant.MAX);
         Files.delete(draft);
     }
 
     @Override
+    public void publish(Path draft, String name, Set<String> objects) throws IOException {
+        requireLock();
+        for (String object : objects) {
+            Optional<Instant> doomed = intents.until(Intents.Kind.DELETE, object);
+            if (doomed.isPresent()) {
+                throw new IOException("an earlier backup was cut off while it deleted " + locate(object)
+                        + ", which this one needs, and that request may still arrive. Run it again after "
+                        + doomed.get());
+            }
+        }
+        // A step that lands late is its follower's to mend.
+        if (objects.isEmpty() || !name.endsWith(Link.FULL)) {
+            publish(draft, name);
+        } else {
+            intents.announce(
+                    Intents.Kind.PUBLISH, objects, requireNonNull(lock), latest -> bucket.write(name, draft, latest));
+            Files.delete(draft);
+        }
+    }
+
+    @Override
     public void delete(List<String> names) throws IOException {
-        bucket.delete(names);
+        requireLock();
+        for (List<String> page : names.stream()
+                .filter(name -> intents.until(Intents.Kind.PUBLISH, name).isEmpty())
+                .gather(Gatherers.windowFixed(Bucket.MOST_DELETED_AT_ONCE))
+                .toList()) {
+            intents.announce(Intents.Kind.DELETE, page, requireNonNull(lock), latest -> bucket.delete(page, latest));
+        }
+    }
+
+    @Override
+    public void withdraw(String name) throws IOException {
+        bucket.delete(List.of(name));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package almanac.server.backup;
 
-import almanac.engine.catalog.Erasure;
-import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.format.keyed.FileRef;
 import almanac.server.node.OperatorMap;
@@ -58,9 +56,12 @@ final class Chain {
 
     private final BackupFolder folder;
     private final Copier copier;
+    private final Audit audit;
 
     /** The addresses that each table's small files had in the cluster when it was last saved. */
     private final Map<String, List<FileRef>> smallFiles = new HashMap<>();
+
+    private final Map<String, List<FileRef>> objects = new HashMap<>();
 
     private Link newest;
     private Contents contents;
@@ -68,11 +69,13 @@ final class Chain {
     private final NavigableMap<String, byte[]> lasting = new TreeMap<>();
     private long writtenBytes;
     private long lastPurge;
+    private boolean isBroken;
 
     /** Its file may have arrived though the call failed, so no other may get its number. */
     private @Nullable Pending pending;
 
-    Chain(BackupFolder folder, Copier copier, Contents contents, Copier.Copied first) throws IOException {
+    Chain(BackupFolder folder, Copier copier, Audit audit, Contents contents, Copier.Copied first) throws IOException {
+        this.audit = audit;
         this.folder = folder;
         this.copier = copier;
         this.contents = contents;
@@ -98,6 +101,21 @@ final class Chain {
         return header.damaged();
     }
 
+    /** What keeps the newest point from being recovered, once those files are gone. */
+    List<Audit.Flaw> flawsWithout(List<String> going) throws IOException {
+        return audit.of(
+                newest.name(), objects.values().stream().flatMap(List::stream).toList(), going);
+    }
+
+    /** It gets no more steps. */
+    void abandon() throws IOException {
+        isBroken = true;
+        if (pending != null) {
+            Files.deleteIfExists(pending.copied().draft());
+            pending = null;
+        }
+    }
+
     /** Of its first full backup and all its steps. */
     long writtenBytes() {
         return writtenBytes;
@@ -109,25 +127,28 @@ final class Chain {
     }
 
     /**
-     * Adds a step, unless nothing has changed. Returns false if the cluster has left this chain's history.
+     * Adds a step, unless nothing has changed. Returns false if the chain was abandoned, or the cluster has left its history.
      *
      * @param isHeld whether the cleaner has been held back since before the map was read
      */
     boolean extend(Contents now, BooleanSupplier isHeld) throws IOException {
+        if (pending != null && !audit.of(pending.copied().allObjects()).isEmpty()) {
+            abandon();
+        }
         if (pending != null) {
             publish(pending);
         }
         Lineage lineage = now.lineage();
-        if (!lineage.line().equals(lineage().line()) || !lineage.includes(lineage())) {
+        if (isBroken || !lineage.line().equals(lineage().line()) || !lineage.includes(lineage())) {
             return false;
         }
         Difference pointers = Difference.between(pointersOf(contents), pointersOf(now));
         Set<String> lacked = Set.copyOf(header.damaged());
         Difference records = Difference.between(lasting, now.lasting(lacked));
-        // The horizon moves with the clock.
-        records.changed().keySet().removeIf(key -> key.startsWith(Horizon.FAMILY.prefix()));
-        boolean isSame = List.of(pointers, records).stream()
-                .allMatch(each -> each.changed().isEmpty() && each.removed().isEmpty());
+        boolean isSame = now.settings().equals(header.settings())
+                && List.of(pointers, records).stream()
+                        .allMatch(each ->
+                                each.changed().isEmpty() && each.removed().isEmpty());
         if (isSame && lacked.isEmpty()) {
             return true;
         }
@@ -175,7 +196,7 @@ final class Chain {
                 Math.max(header.highestVersion(), now.highestVersion(tables.values())),
                 tables.size() - newlyDamaged.size(),
                 now.lineage(),
-                header.settings(),
+                now.settings(),
                 records.changed(),
                 List.copyOf(damaged),
                 new BackupFile.Step(
@@ -185,20 +206,18 @@ final class Chain {
     private void publish(Pending next) throws IOException {
         try {
             folder.complete(next.copied().draft(), next.link().name());
+            audit.wrote(next.link().name());
+        } catch (BackupException.Ousted e) {
+            throw e;
         } catch (BackupException refused) {
-            // It was never sent.
-            pending = null;
-            Files.deleteIfExists(next.copied().draft());
+            // An earlier try may have been sent, so its number is spent.
+            abandon();
             throw refused;
         }
         pending = null;
-        Map<String, Erasure> erased = contents.map().of(Erasure.FAMILY);
-        next.contents().map().of(Erasure.FAMILY).forEach((table, erasure) -> {
-            Erasure known = erased.get(table);
-            if (known == null || known.revision() != erasure.revision()) {
-                lastPurge = next.link().number();
-            }
-        });
+        if (next.contents().mayHavePurgedSince(contents)) {
+            lastPurge = next.link().number();
+        }
         newest = next.link();
         contents = next.contents();
         header = next.copied().header();
@@ -207,8 +226,10 @@ final class Chain {
         if (step != null) {
             step.removedRecords().forEach(lasting::remove);
             step.removedTables().forEach(smallFiles::remove);
+            step.removedTables().forEach(objects::remove);
         }
         smallFiles.putAll(next.copied().smallFiles());
+        objects.putAll(next.copied().objects());
         writtenBytes += next.bytes();
     }
 

@@ -23,9 +23,11 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.identity.FolderTag;
 import almanac.server.identity.StoreRun;
 import almanac.server.node.OperatorMap;
+import almanac.server.node.SettingsInForce;
 import almanac.server.pointer.Runs;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,6 +51,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             Draining.FAMILY,
             Membership.FAMILY,
             Restarting.FAMILY,
+            SettingsInForce.FAMILY,
             FolderTag.FAMILY,
             StoreRun.FAMILY,
             ServingRun.FAMILY,
@@ -62,6 +65,12 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
                 map.of(Identity.FAMILY).get(""), map.of(Lineage.ORIGIN).get(""), cluster.adminToken(), map.revision());
     }
 
+    /** Those that the cluster runs with, or until a committer has told of them, those of the file. */
+    Map<String, String> settings() {
+        SettingsInForce inForce = map.of(SettingsInForce.FAMILY).get("");
+        return inForce == null ? cluster.settings() : inForce.settings();
+    }
+
     /** The records that outlast a cluster. */
     SortedMap<String, byte[]> lasting(Set<String> damaged) {
         SortedMap<String, byte[]> lasting = new TreeMap<>(map.values());
@@ -71,6 +80,17 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
                 .forEach((name, horizon) -> lasting.put(
                         Horizon.FAMILY.key(name), Horizon.FAMILY.encoder().apply(horizon.timeAlone())));
         return lasting;
+    }
+
+    /** A purge's record lasts only until the history has passed it. */
+    boolean mayHavePurgedSince(Contents earlier) {
+        Map<String, Erasure> known = earlier.map.of(Erasure.FAMILY);
+        return map.of(Horizon.FAMILY).values().stream()
+                        .anyMatch(horizon -> horizon.history().expiredBefore() > earlier.map.revision())
+                || map.of(Erasure.FAMILY).entrySet().stream().anyMatch(erasure -> {
+                    Erasure was = known.get(erasure.getKey());
+                    return was == null || was.revision() != erasure.getValue().revision();
+                });
     }
 
     /** Of those tables, and of the recovery that the cluster came from. */
@@ -96,7 +116,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
                         highestVersion(tables.values()),
                         tables.size() - damaged.size(),
                         lineage,
-                        cluster.settings(),
+                        settings(),
                         lasting(damaged),
                         damaged.stream().sorted().toList(),
                         null));

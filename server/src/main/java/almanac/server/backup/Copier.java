@@ -60,9 +60,19 @@ final class Copier {
     /**
      * @param draft is still to be {@linkplain BackupFolder#complete completed}
      * @param smallFiles of each table, with their addresses in the cluster
+     * @param objects of each table
      * @param reusedBytes were in the folder already
      */
-    record Copied(Path draft, BackupFile.Header header, Map<String, List<FileRef>> smallFiles, long reusedBytes) {}
+    record Copied(
+            Path draft,
+            BackupFile.Header header,
+            Map<String, List<FileRef>> smallFiles,
+            Map<String, List<FileRef>> objects,
+            long reusedBytes) {
+        List<FileRef> allObjects() {
+            return objects.values().stream().flatMap(List::stream).toList();
+        }
+    }
 
     private record Read(SavedTable table, List<FileRef> smallFiles) {}
 
@@ -70,7 +80,7 @@ final class Copier {
     private final ObjectStore store;
     private final StoredFiles files;
     private final Tally tally;
-    private final Set<String> present = ConcurrentHashMap.newKeySet();
+    private final Audit audit;
     private final Set<String> used = ConcurrentHashMap.newKeySet();
 
     /** Most commits leave a table's base as it is. */
@@ -80,7 +90,8 @@ final class Copier {
             .executor(Runnable::run)
             .build();
 
-    Copier(BackupFolder folder, ObjectStore store, Tally tally) {
+    Copier(BackupFolder folder, ObjectStore store, Audit audit, Tally tally) {
+        this.audit = audit;
         this.folder = folder;
         this.store = store;
         this.files = new StoredFiles(store);
@@ -109,6 +120,19 @@ final class Copier {
         }
     }
 
+    /** As {@link #copy}, which may take long for a whole cluster. Afterwards the lock is held, and the objects are still there. */
+    Copied copyAll(Order order) throws IOException {
+        Copied copied = copy(order);
+        try {
+            folder.vault().relock();
+            audit.requireNone(audit.of(copied.allObjects()));
+            return copied;
+        } catch (IOException | RuntimeException e) {
+            Files.deleteIfExists(copied.draft());
+            throw e;
+        }
+    }
+
     /** From now on, {@link #deleteUnused} spares the objects that copied tables name. */
     void watchUse() {
         used.clear();
@@ -117,7 +141,7 @@ final class Copier {
     void deleteUnused(List<String> objects) throws IOException {
         List<String> unused =
                 objects.stream().filter(name -> !used.contains(name)).toList();
-        unused.forEach(present::remove);
+        unused.forEach(audit::forget);
         folder.deleteNow(unused);
     }
 
@@ -127,6 +151,7 @@ final class Copier {
         BackupFile.Header header = order.header().apply(Set.copyOf(damaged));
         Map<FileRef, String> objects = new LinkedHashMap<>();
         Map<String, List<FileRef>> smallFiles = new HashMap<>();
+        Map<String, List<FileRef>> byTable = new HashMap<>();
         try (BackupFile.Writer writer = new BackupFile.Writer(draft, header)) {
             tables.entrySet().stream()
                     .gather(mapConcurrent(
@@ -140,10 +165,9 @@ final class Copier {
                     .forEach(read -> {
                         writer.add(read.table());
                         smallFiles.put(read.table().name(), read.smallFiles());
-                        read.table()
-                                .objects()
-                                .forEach(object ->
-                                        objects.put(object, read.table().name()));
+                        List<FileRef> own = read.table().objects();
+                        byTable.put(read.table().name(), own);
+                        own.forEach(object -> objects.put(object, read.table().name()));
                         tally.addTable();
                     });
         }
@@ -159,7 +183,7 @@ final class Copier {
                                         : object.getKey().length())))
                 .flatMap(Optional::stream)
                 .reduce(0L, Long::sum);
-        return new Copied(draft, header, smallFiles, reusedBytes);
+        return new Copied(draft, header, smallFiles, byTable, reusedBytes);
     }
 
     private static <T> Optional<T> unlessDamaged(Order order, Set<String> damaged, String table, Supplier<T> read) {
@@ -208,11 +232,10 @@ final class Copier {
         String copy = BackupFolder.objectOf(file);
         used.add(copy);
         try {
-            boolean isThere = present.contains(copy) || folder.vault().has(copy, file);
+            boolean isThere = audit.holds(file);
             if (!isThere) {
                 download(file, copy);
             }
-            present.add(copy);
             return !isThere;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -230,6 +253,7 @@ final class Copier {
                 throw new BackupException("the copy of " + name + " fails its checksum. Check the backup's disk");
             }
             folder.vault().publish(draft, copy);
+            audit.wrote(copy);
             tally.addBytes(file.length());
         } finally {
             Files.deleteIfExists(draft);

@@ -16,13 +16,29 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A local or mounted folder. */
-record DiskVault(Path path) implements Vault {
+final class DiskVault implements Vault {
     static final String DRAFT = ".partial";
-    private static final List<String> FOLDERS = List.of(BackupFolder.OBJECTS, Link.STEPS, "");
+    private static final String LOCK = "lock";
+
+    /** The kernel keeps a lock for as long as this process lives, but only on the file that had the name then. */
+    private record Held(FileChannel channel, Object fileKey) {}
+
+    private final Path path;
+    private volatile @Nullable Held held;
+
+    DiskVault(Path path) {
+        this.path = path;
+    }
 
     /** Reads the whole file. */
     static boolean isIntact(Path copy, FileRef file) throws IOException {
@@ -40,26 +56,83 @@ record DiskVault(Path path) implements Vault {
         return path.resolve(name).toString();
     }
 
-    /** It also makes the folder, and removes what an interrupted backup left. */
     @Override
     public Closeable lock() throws IOException {
-        for (String folder : FOLDERS.reversed()) {
+        relock();
+        return this::unlock;
+    }
+
+    private void requireLock() throws IOException {
+        if (!isHeld()) {
+            throw new BackupException.Ousted(locate(""));
+        }
+    }
+
+    /** It also makes the folder, and removes what an interrupted backup left. */
+    @Override
+    public boolean relock() throws IOException {
+        for (String folder : BackupFolder.FOLDERS.reversed()) {
             Disk.createPrivateFolder(path.resolve(folder));
         }
-        FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
-        if (lock.tryLock() == null) {
-            lock.close();
-            throw BackupFolder.busy(locate(""));
+        if (isHeld()) {
+            return false;
+        }
+        unlock();
+        FileChannel channel = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+        try {
+            if (channel.tryLock() == null) {
+                throw BackupFolder.busy(locate(""));
+            }
+            held = new Held(
+                    channel,
+                    Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class)
+                            .fileKey());
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
         }
         delete(list(BackupFolder.OBJECTS).stream()
                 .filter(name -> name.endsWith(DRAFT))
                 .toList());
-        return lock;
+        return true;
+    }
+
+    private boolean isHeld() throws IOException {
+        Held lock = held;
+        return lock != null
+                && attributes(LOCK)
+                        .filter(file -> lock.fileKey().equals(file.fileKey()))
+                        .isPresent();
+    }
+
+    private void unlock() throws IOException {
+        Held lock = held;
+        held = null;
+        if (lock != null) {
+            lock.channel().close();
+        }
     }
 
     @Override
-    public void requireLock() {
-        // The kernel keeps it for as long as this process lives.
+    public SortedMap<String, String> stamps(String folder) throws IOException {
+        SortedMap<String, String> stamps = new TreeMap<>();
+        for (String name : list(folder)) {
+            stamp(name).ifPresent(stamp -> stamps.put(name, stamp));
+        }
+        return stamps;
+    }
+
+    @Override
+    public Optional<String> stamp(String name) throws IOException {
+        return attributes(name).map(file -> file.size() + " " + file.lastModifiedTime() + " " + file.fileKey());
+    }
+
+    private Optional<BasicFileAttributes> attributes(String name) throws IOException {
+        try {
+            return Optional.of(Files.readAttributes(path.resolve(name), BasicFileAttributes.class));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
     }
 
     @Override
@@ -94,15 +167,27 @@ record DiskVault(Path path) implements Vault {
     }
 
     @Override
+    public void publish(Path draft, String name, Set<String> objects) throws IOException {
+        requireLock();
+        publish(draft, name);
+    }
+
+    @Override
     public void delete(List<String> names) throws IOException {
+        requireLock();
         for (String name : names) {
-            Files.deleteIfExists(path.resolve(name));
+            withdraw(name);
         }
     }
 
     @Override
+    public void withdraw(String name) throws IOException {
+        Files.deleteIfExists(path.resolve(name));
+    }
+
+    @Override
     public void sync() throws IOException {
-        for (String folder : FOLDERS) {
+        for (String folder : BackupFolder.FOLDERS) {
             Disk.sync(path.resolve(folder));
         }
     }

@@ -1,6 +1,7 @@
 package almanac.server.backup;
 
 import almanac.engine.catalog.LastBackup;
+import almanac.engine.port.ObjectStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
@@ -9,15 +10,23 @@ import almanac.server.store.ClosableObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A backup that follows a cluster: a full one, and then a step of its {@link Chain} whenever something has changed. It holds
- * the cleaner back only for the full one, and for a step that the cleaner has overtaken.
+ * the cleaner back only for the full one, and for a step that the cleaner has overtaken. A point counts as saved only while it
+ * passes its {@link Audit}, and one that fails begins a new chain.
  */
 public final class Follower {
     private static final Duration PACE = Duration.ofSeconds(2);
+
+    /** A folder that is slow to list is audited less often than it gets steps. */
+    private static final int PAUSE_PER_AUDIT_TIME = 5;
+
+    private static final Duration LONGEST_AUDIT_PAUSE = Duration.ofSeconds(30);
 
     /** Hears how it goes, on the follower's thread. */
     public interface Listener {
@@ -36,30 +45,36 @@ public final class Follower {
     private final ClusterConfig cluster;
     private final BackupFolder folder;
     private final OperatorMap map;
+    private final Audit audit;
     private final Copier copier;
     private final Tally tally;
     private final Upkeep upkeep;
     private final Listener listener;
     private @Nullable Chain chain;
+    private long auditDueNanos = System.nanoTime();
+
+    /** Files of abandoned chains that can't be read, and so would keep a recovery from knowing which point is the newest. */
+    private final Set<String> unreadable = new HashSet<>();
 
     private Follower(
             ClusterConfig cluster,
             BackupFolder folder,
             OperatorMap map,
-            Copier copier,
+            ObjectStore store,
             Tally tally,
             int hours,
             Listener listener) {
         this.cluster = cluster;
         this.folder = folder;
         this.map = map;
-        this.copier = copier;
+        this.audit = new Audit(folder);
+        this.copier = new Copier(folder, store, audit, tally);
         this.tally = tally;
-        this.upkeep = new Upkeep(folder, copier, hours);
+        this.upkeep = new Upkeep(folder, copier, audit, hours);
         this.listener = listener;
     }
 
-    /** Goes on until it is interrupted. It fails only before its first point, or if another backup takes the folder. */
+    /** Goes on until it is interrupted. It fails only before its first point. */
     public static void follow(ClusterConfig cluster, Target into, int hours, Tally tally, Listener listener)
             throws IOException, InterruptedException {
         BackupFolder folder = into.toWrite();
@@ -68,7 +83,7 @@ public final class Follower {
                 OperatorMap map = new OperatorMap(cluster, network);
                 ClosableObjectStore store = ObjectStores.openMarked(cluster, network)) {
             map.followMembers(store::learn);
-            new Follower(cluster, folder, map, new Copier(folder, store, tally), tally, hours, listener).run();
+            new Follower(cluster, folder, map, store, tally, hours, listener).run();
         }
     }
 
@@ -83,10 +98,11 @@ public final class Follower {
                 }
                 isBehind = false;
             } catch (IOException | RuntimeException e) {
-                if (isFirst || e instanceof BackupException.Ousted) {
+                if (isFirst) {
                     throw e;
                 }
                 isBehind = true;
+                auditDueNanos = System.nanoTime();
                 listener.failed(e);
             }
             Thread.sleep(PACE.minusNanos(Math.min(PACE.toNanos(), System.nanoTime() - startNanos)));
@@ -95,26 +111,57 @@ public final class Follower {
 
     private void round() throws IOException {
         long startMillis = System.currentTimeMillis();
+        if (folder.vault().relock()) {
+            // Another writer may have come to need what was found needless.
+            upkeep.abandon();
+        }
         List<String> lacked = chain == null ? List.of() : chain.damaged();
-        if (chain == null || !extend(chain)) {
-            chain = begin();
+        Chain current = chain;
+        if (current == null || !extend(current)) {
+            current = begin();
+            chain = current;
         }
-        if (!chain.damaged().equals(lacked)) {
-            listener.lacks(chain.damaged());
+        if (!current.damaged().equals(lacked)) {
+            listener.lacks(current.damaged());
         }
+        if (System.nanoTime() - auditDueNanos < 0) {
+            return;
+        }
+        audit(current);
         // Earlier points may be all that is left of a damaged table.
-        if (chain.damaged().isEmpty()) {
+        if (current.damaged().isEmpty()) {
+            if (!unreadable.isEmpty()) {
+                folder.deleteNow(List.copyOf(unreadable));
+                unreadable.clear();
+            }
             map.set(LastBackup.FAMILY, "", new LastBackup(startMillis));
-            upkeep.tend(chain);
+            upkeep.finish(current);
+            upkeep.beginIfDue(current);
         }
     }
 
+    /** Throws unless the newest point can be recovered. */
+    private void audit(Chain current) throws IOException {
+        long startNanos = System.nanoTime();
+        List<Audit.Flaw> flaws = current.flawsWithout(List.of());
+        if (!flaws.isEmpty()) {
+            current.abandon();
+            flaws.stream()
+                    .filter(flaw -> flaw.isDamaged() && Link.named(flaw.file()).isPresent())
+                    .forEach(flaw -> unreadable.add(flaw.file()));
+            throw new BackupException(folder.locate(flaws.getFirst().file())
+                    + " is missing or damaged, or rests on a file that is. A new full backup follows");
+        }
+        long tookNanos = System.nanoTime() - startNanos;
+        auditDueNanos = startNanos + Math.min(PAUSE_PER_AUDIT_TIME * tookNanos, LONGEST_AUDIT_PAUSE.toNanos());
+    }
+
     private Chain begin() throws IOException {
-        upkeep.awaitIdle();
+        upkeep.abandon();
         try (CleanerHold hold = new CleanerHold(map)) {
             Contents contents = new Contents(cluster, map.read());
-            Copier.Copied copied = copier.copy(contents.all(contents.lineage(), hold));
-            Chain begun = new Chain(folder, copier, contents, copied);
+            Copier.Copied copied = copier.copyAll(contents.all(contents.lineage(), hold));
+            Chain begun = new Chain(folder, copier, audit, contents, copied);
             listener.began(Backup.Result.of(folder.locate(begun.newest().name()), contents, copied, tally));
             return begun;
         }

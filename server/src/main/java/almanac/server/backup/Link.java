@@ -7,7 +7,10 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,6 +56,19 @@ record Link(long wallMillis, String chain, long number, boolean isFull) {
 
     Link asFull() {
         return new Link(wallMillis, chain, number, true);
+    }
+
+    /** Those that are {@link #madeOf} files which are all there. */
+    static List<Link> recoverable(Collection<Link> all) {
+        List<Link> whole = new ArrayList<>();
+        Map<String, Long> reached = new HashMap<>();
+        for (Link link : all.stream().sorted(ORDER).toList()) {
+            if (link.isFull || Objects.equals(reached.get(link.chain), link.number - 1)) {
+                reached.put(link.chain, link.number);
+                whole.add(link);
+            }
+        }
+        return whole;
     }
 
     /** The files that make up this point: a full backup, and the steps after it. Empty if one of them is missing. */

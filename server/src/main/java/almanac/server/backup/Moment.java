@@ -48,12 +48,9 @@ final class Moment implements Closeable {
 
     /** Reads all steps up to that file, if it is one. */
     static Moment of(BackupFolder folder, String file) throws IOException {
-        Link step = Link.named(file).filter(link -> !link.isFull()).orElse(null);
-        List<String> parts = step == null
-                ? List.of(file)
-                : step.madeOf(BackupFolder.linksAmong(folder.files())).stream()
-                        .map(Link::name)
-                        .toList();
+        List<String> parts = Link.named(file).filter(link -> !link.isFull()).isPresent()
+                ? BackupFolder.partsOf(file, folder.files())
+                : List.of(file);
         if (parts.isEmpty()) {
             throw new BackupException(folder.locate(file)
                     + " rests on a file that is missing. Name a .backup file, or a step from before the gap");

@@ -10,22 +10,60 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Which of a cluster's chained files stay: those of the newest point, and of one point from each of the last hours. */
+/** Which of a cluster's backups stay. */
 final class Retention {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
     private static final Comparator<Link> BY_TIME =
             Comparator.comparingLong(Link::wallMillis).thenComparing(Link.ORDER);
 
+    /**
+     * A backup that was taken by itself.
+     *
+     * @param isSound whether its file is intact, and its objects are there
+     * @param lacks the tables that it left out as damaged
+     */
+    record Earlier(String file, boolean isSound, List<String> lacks) {}
+
     private Retention() {}
+
+    /**
+     * Those that may go. The first {@code kept} that are sound stay, and as many that lack no table. Where one of the former
+     * lacks a table, the last before it that has the table stays too.
+     */
+    static List<String> spare(List<Earlier> newestFirst, int kept) {
+        List<String> spare = new ArrayList<>();
+        Set<String> wanted = new HashSet<>();
+        int sound = 0;
+        int whole = 0;
+        for (Earlier backup : newestFirst) {
+            boolean stays = sound < kept;
+            if (backup.isSound()) {
+                boolean hasWanted = wanted.retainAll(backup.lacks());
+                if (sound++ < kept) {
+                    wanted.addAll(backup.lacks());
+                }
+                boolean isKeptWhole = backup.lacks().isEmpty() && whole++ < kept;
+                stays |= hasWanted || isKeptWhole;
+            }
+            if (!stays) {
+                spare.add(backup.file());
+            }
+        }
+        return spare;
+    }
 
     static long hourOf(long wallMillis) {
         return Math.floorDiv(wallMillis, HOUR_MILLIS);
     }
 
-    /** An hour in which nothing changed has the point that was then the newest. Hours that are yet to come all stay. */
+    /**
+     * Of chained files, those of the newest point, and of one point from each of the last hours. An hour in which nothing
+     * changed has the point that was then the newest. Hours that are yet to come all stay.
+     */
     static Set<Link> kept(Collection<Link> all, Link newest, long nowMillis, int hours) {
         NavigableMap<Long, List<Link>> byHour = new TreeMap<>();
-        all.stream()
+        // A step behind a gap can't stand for its hour.
+        Link.recoverable(all).stream()
                 .sorted(BY_TIME)
                 .forEach(link -> byHour.computeIfAbsent(hourOf(link.wallMillis()), _ -> new ArrayList<>())
                         .add(link));

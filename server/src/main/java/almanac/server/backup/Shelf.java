@@ -2,10 +2,12 @@ package almanac.server.backup;
 
 import almanac.engine.tenant.Tenant;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -65,10 +67,18 @@ record Shelf(List<Entry> entries, List<String> unreadable) {
             }
             try {
                 entries.add(Entry.of(file, folder.headerOf(file)));
+            } catch (NoSuchFileException _) {
+                // A writer has just deleted it, as superseded.
             } catch (IOException | RuntimeException _) {
                 unreadable.add(file);
             }
         }
+        // One that its chain has passed can't be the newest.
+        Set<String> lost = Set.copyOf(unreadable);
+        unreadable.removeIf(file -> Link.named(file)
+                .map(link -> ends.get(link.chain()))
+                .filter(end -> !lost.contains(end.name()))
+                .isPresent());
         return new Shelf(entries, unreadable);
     }
 

@@ -2,6 +2,7 @@ package almanac.server.backup;
 
 import static java.util.stream.Gatherers.mapConcurrent;
 
+import almanac.server.s3.Bucket;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -10,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +39,11 @@ final class Upkeep {
     /** A chain's latest full backup, and what the chain had {@linkplain Chain#writtenBytes written} up to its point. */
     private record Full(Link link, long bytes, long writtenBytes) {}
 
-    private record Done(Full full, List<String> needlessObjects) {}
+    private record Done(Full full, List<String> expired, List<String> needlessObjects) {}
 
     private final BackupFolder folder;
     private final Copier copier;
+    private final Audit audit;
     private final int hours;
     private final Cache<String, Set<String>> objectsByFile = Caffeine.newBuilder()
             .maximumWeight(CACHED_NAMES)
@@ -52,38 +57,48 @@ final class Upkeep {
     private long purgeDueNanos = System.nanoTime();
     private long retryNanos = System.nanoTime();
 
-    Upkeep(BackupFolder folder, Copier copier, int hours) {
+    Upkeep(BackupFolder folder, Copier copier, Audit audit, int hours) {
+        this.audit = audit;
         this.folder = folder;
         this.copier = copier;
         this.hours = hours;
     }
 
-    /** Ends the work that is over, or throws its failure, and begins what is due. Between two steps. */
-    void tend(Chain chain) throws IOException {
-        if (running != null && running.isDone()) {
-            CompletableFuture<Done> ended = running;
-            running = null;
-            retryNanos = System.nanoTime() + AFTER_A_FAILURE.toNanos();
-            long hour = tidiedHour;
-            tidiedHour = Long.MIN_VALUE;
-            full = ended.join().full();
-            copier.deleteUnused(ended.join().needlessObjects());
+    /** Deletes what the work that is over found needless, or throws its failure. It deletes nothing unless the newest point can do without. */
+    void finish(Chain chain) throws IOException {
+        if (running == null || !running.isDone()) {
+            return;
+        }
+        CompletableFuture<Done> ended = running;
+        running = null;
+        retryNanos = System.nanoTime() + AFTER_A_FAILURE.toNanos();
+        long hour = tidiedHour;
+        tidiedHour = Long.MIN_VALUE;
+        Done done = ended.join();
+        full = done.full();
+        if (chain.flawsWithout(done.expired()).isEmpty()) {
+            folder.deleteNow(done.expired());
+            copier.deleteUnused(done.needlessObjects());
             tidiedHour = hour;
-            retryNanos = System.nanoTime();
         }
-        if (running == null && System.nanoTime() - retryNanos >= 0) {
-            beginIfDue(chain);
-        }
+        retryNanos = System.nanoTime();
     }
 
-    /** It would take the files of a chain that began meanwhile for old ones. */
-    void awaitIdle() {
+    /** Waits for any work, and forgets what it found. It would take the files of a chain that began meanwhile for old ones. */
+    void abandon() {
         if (running != null) {
             running.handle((_, _) -> true).join();
+            running = null;
         }
+        tidiedHour = Long.MIN_VALUE;
+        objectsByFile.invalidateAll();
     }
 
-    private void beginIfDue(Chain chain) {
+    /** Between two steps. */
+    void beginIfDue(Chain chain) {
+        if (running != null || System.nanoTime() - retryNanos < 0) {
+            return;
+        }
         Link newest = chain.newest();
         if (full == null || !full.link().chain().equals(newest.chain())) {
             full = new Full(
@@ -109,7 +124,7 @@ final class Upkeep {
                     () -> {
                         try {
                             Full latest = merges ? new Full(newest.asFull(), merge(newest), writtenBytes) : last;
-                            return new Done(latest, thin(newest, line, nowMillis));
+                            return thin(latest, newest, line, nowMillis);
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }
@@ -127,22 +142,27 @@ final class Upkeep {
             }
             long bytes = Files.size(draft);
             folder.complete(draft, step.asFull().name());
+            audit.wrote(step.asFull().name());
             return bytes;
         } finally {
             Files.deleteIfExists(draft);
         }
     }
 
-    /** Deletes the files that have had their time, and returns the objects that no other names. */
-    private List<String> thin(Link newest, String line, long nowMillis) throws IOException {
+    /** Finds the files that have had their time, and the objects that no other names. */
+    private Done thin(Full latest, Link newest, String line, long nowMillis) throws IOException {
         List<String> files = folder.files();
         List<Link> links = BackupFolder.linksAmong(files);
         Set<String> ownChains = new HashSet<>();
         Set<String> seen = new HashSet<>();
         for (Link link : links) {
-            if (seen.add(link.chain())
-                    && folder.headerOf(link.name()).lineage().line().equals(line)) {
-                ownChains.add(link.chain());
+            if (!seen.contains(link.chain())) {
+                lineOf(link).ifPresent(found -> {
+                    seen.add(link.chain());
+                    if (found.equals(line)) {
+                        ownChains.add(link.chain());
+                    }
+                });
             }
         }
         // Steps that have been written since this began stay.
@@ -150,26 +170,65 @@ final class Upkeep {
                 .filter(link -> ownChains.contains(link.chain()))
                 .filter(link -> !link.chain().equals(newest.chain()) || link.number() <= newest.number())
                 .toList();
-        Set<Link> kept = Retention.kept(own, newest, nowMillis, hours);
-        if (newest.madeOf(own).isEmpty()) {
-            throw BackupFolder.damaged("a file that " + folder.locate(newest.name()) + " rests on");
-        }
+        Set<Link> kept = keptAmong(own, newest, nowMillis);
         // From the end, so that an interruption leaves no step without those before it.
-        List<String> expired = own.stream()
+        Set<String> going = own.stream()
                 .filter(link -> !kept.contains(link))
                 .sorted(Link.ORDER.reversed())
                 .map(Link::name)
-                .toList();
-        Set<String> going = Set.copyOf(expired);
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        going.addAll(BackupFolder.orphansAmong(files));
         Set<String> needed = new HashSet<>();
         files.stream()
                 .filter(file -> !going.contains(file))
                 .gather(mapConcurrent(FILES_AT_ONCE, this::objectsOf))
                 .forEach(needed::addAll);
-        folder.deleteNow(expired);
-        return folder.vault().list(BackupFolder.OBJECTS).stream()
-                .filter(object -> !needed.contains(object) && !object.endsWith(DiskVault.DRAFT))
-                .toList();
+        return new Done(
+                latest,
+                List.copyOf(going),
+                folder.vault().list(BackupFolder.OBJECTS).stream()
+                        .filter(object -> !needed.contains(object) && !object.endsWith(DiskVault.DRAFT))
+                        .toList());
+    }
+
+    /** Empty if the file is damaged or of a later release. Another of its chain may tell. */
+    private Optional<String> lineOf(Link link) throws IOException {
+        try {
+            return Optional.of(folder.headerOf(link.name()).lineage().line());
+        } catch (BackupException | Bucket.Archived _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A file that is damaged goes, with the steps that rest on it, and its hour gets another point. */
+    private Set<Link> keptAmong(List<Link> own, Link newest, long nowMillis) {
+        Set<Link> candidates = new HashSet<>(own);
+        while (!newest.madeOf(candidates).isEmpty()) {
+            Set<Link> kept = Retention.kept(candidates, newest, nowMillis, hours);
+            List<Link> damaged = kept.stream()
+                    .gather(mapConcurrent(
+                            FILES_AT_ONCE, link -> Optional.of(link).filter(this::isDamaged)))
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (damaged.isEmpty()) {
+                return kept;
+            }
+            damaged.forEach(candidates::remove);
+        }
+        throw BackupFolder.damaged("a file that " + folder.locate(newest.name()) + " rests on");
+    }
+
+    private boolean isDamaged(Link link) {
+        if (objectsByFile.getIfPresent(link.name()) != null) {
+            return false;
+        }
+        try {
+            Optional<Set<String>> objects = folder.objectsIfSound(link.name());
+            objects.ifPresent(found -> objectsByFile.put(link.name(), found));
+            return objects.isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Set<String> objectsOf(String file) {

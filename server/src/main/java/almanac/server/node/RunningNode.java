@@ -232,6 +232,9 @@ public final class RunningNode implements AutoCloseable {
             engine.tokens().useAdminTokens(secrets.adminTokens());
         });
         engine.start();
+        if (self.has(Role.COMMIT)) {
+            SettingsInForce.announce(shared, cluster.settings());
+        }
         shared.members().onSlowness(slow -> {
             Optional.ofNullable(pointerService).ifPresent(service -> service.setSlow(slow));
             Optional.ofNullable(storeService).ifPresent(service -> service.setSlow(slow));

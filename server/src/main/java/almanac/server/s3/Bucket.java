@@ -1,29 +1,61 @@
 package almanac.server.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Plain files under a prefix of a bucket that no cluster lives in. Calls block. Any thread. */
 public final class Bucket implements Closeable {
+    public static final int MOST_DELETED_AT_ONCE = 1000;
+
     private static final int CONNECTIONS = 64;
-    private static final int MOST_DELETED_AT_ONCE = 1000;
+    private static final int NOT_IMPLEMENTED = 501;
+
+    /** The answers to a write whose condition doesn't hold. */
+    private static final Set<Integer> UNMET = Set.of(404, 409, 412);
+
+    /** A small file, as it was at one moment. */
+    public record Text(String text, @Nullable String tag) {}
+
+    /** The file is there, but can't be read until somebody restores it. */
+    public static final class Archived extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        private Archived(String file) {
+            super(file + " has been archived. Restore it in the bucket first");
+        }
+    }
 
     private final S3Settings settings;
     private final S3Client client;
@@ -38,31 +70,51 @@ public final class Bucket implements Closeable {
         return "s3://" + settings.bucket() + "/" + key(name);
     }
 
-    /** The files right inside a folder, which is empty or ends with a slash. Their names start with it. */
-    public List<String> list(String folder) throws IOException {
-        return call(
-                folder,
-                () -> client
-                        .listObjectsV2Paginator(list -> list.bucket(settings.bucket())
-                                .prefix(key(folder))
-                                .delimiter("/")
-                                .encodingType(EncodingType.URL))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(settings.prefix().length()))
-                        .filter(name -> !name.equals(folder))
-                        .toList());
+    /** The files right inside a folder, which is empty or ends with a slash, with their {@link #stamp}s. Their names start with it. */
+    public SortedMap<String, String> list(String folder) throws IOException {
+        return call(folder, () -> {
+            SortedMap<String, String> stamps = new TreeMap<>();
+            client.listObjectsV2Paginator(list -> list.bucket(settings.bucket())
+                            .prefix(key(folder))
+                            .delimiter("/")
+                            .encodingType(EncodingType.URL))
+                    .contents()
+                    .forEach(object -> stamps.put(
+                            object.key().substring(settings.prefix().length()),
+                            stamp(object.size(), object.eTag(), object.storageClassAsString())));
+            stamps.remove(folder);
+            return stamps;
+        });
     }
 
-    public OptionalLong size(String name) throws IOException {
+    /** Changes with the file's bytes, and with its class of storage. */
+    public Optional<String> stamp(String name) throws IOException {
         try {
-            return OptionalLong.of(call(
-                            name,
-                            () -> client.headObject(
-                                    head -> head.bucket(settings.bucket()).key(key(name))))
-                    .contentLength());
+            HeadObjectResponse found = call(
+                    name,
+                    () -> client.headObject(
+                            head -> head.bucket(settings.bucket()).key(key(name))));
+            return Optional.of(stamp(found.contentLength(), found.eTag(), found.storageClassAsString()));
         } catch (NoSuchFileException _) {
-            return OptionalLong.empty();
+            return Optional.empty();
+        }
+    }
+
+    private static String stamp(@Nullable Long bytes, @Nullable String tag, @Nullable String storageClass) {
+        return bytes + " " + tag + " " + Objects.requireNonNullElse(storageClass, "STANDARD");
+    }
+
+    public Optional<Text> readText(String name) throws IOException {
+        try {
+            ResponseBytes<GetObjectResponse> found = call(
+                    name,
+                    () -> client.getObjectAsBytes(
+                            get -> get.bucket(settings.bucket()).key(key(name))));
+            return Optional.of(new Text(
+                    new String(found.asByteArrayUnsafe(), UTF_8),
+                    found.response().eTag()));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
         }
     }
 
@@ -72,33 +124,65 @@ public final class Bucket implements Closeable {
                 () -> client.getObject(get -> get.bucket(settings.bucket()).key(key(name))));
     }
 
-    public void write(String name, Path content) throws IOException {
-        write(name, RequestBody.fromFile(content));
+    /** No attempt is signed after {@code latest}. */
+    public void write(String name, Path content, Instant latest) throws IOException {
+        call(name, () -> put(name, RequestBody.fromFile(content), put -> put.overrideConfiguration(by(latest))));
     }
 
     public void write(String name, byte[] content) throws IOException {
-        write(name, RequestBody.fromBytes(content));
+        call(name, () -> put(name, RequestBody.fromBytes(content), _ -> {}));
     }
 
-    private void write(String name, RequestBody body) throws IOException {
-        call(name, () -> client.putObject(put -> put.bucket(settings.bucket()).key(key(name)), body));
+    /** Writes a file only if it is still as it was found, and returns whether it did. A server without conditions always writes. */
+    public boolean replace(String name, Optional<Text> found, byte[] content) throws IOException {
+        return call(name, () -> {
+            try {
+                return put(
+                        name,
+                        RequestBody.fromBytes(content),
+                        put -> found.ifPresentOrElse(was -> put.ifMatch(was.tag()), () -> put.ifNoneMatch("*")));
+            } catch (S3Exception e) {
+                if (e.statusCode() == NOT_IMPLEMENTED) {
+                    return put(name, RequestBody.fromBytes(content), _ -> {});
+                }
+                if (UNMET.contains(e.statusCode()) && !(e instanceof NoSuchBucketException)) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    private boolean put(String name, RequestBody body, Consumer<PutObjectRequest.Builder> options) {
+        client.putObject(options.andThen(put -> put.bucket(settings.bucket()).key(key(name))), body);
+        return true;
     }
 
     public void delete(List<String> names) throws IOException {
-        for (List<ObjectIdentifier> page : names.stream()
+        delete(names, Instant.MAX);
+    }
+
+    /** At most {@link #MOST_DELETED_AT_ONCE}. No attempt is signed after {@code latest}. */
+    public void delete(List<String> names, Instant latest) throws IOException {
+        List<ObjectIdentifier> objects = names.stream()
                 .map(name -> ObjectIdentifier.builder().key(key(name)).build())
-                .gather(Gatherers.windowFixed(MOST_DELETED_AT_ONCE))
-                .toList()) {
-            List<S3Error> errors = call(
-                            "",
-                            () -> client.deleteObjects(request -> request.bucket(settings.bucket())
-                                    .delete(delete -> delete.objects(page).quiet(true))))
-                    .errors();
-            if (!errors.isEmpty()) {
-                throw new IOException("S3 did not delete " + errors.getFirst().key() + ": "
-                        + errors.getFirst().code());
-            }
+                .toList();
+        List<S3Error> errors = call(
+                        "",
+                        () -> client.deleteObjects(request -> request.bucket(settings.bucket())
+                                .overrideConfiguration(by(latest))
+                                .delete(delete -> delete.objects(objects).quiet(true))))
+                .errors();
+        if (!errors.isEmpty()) {
+            throw new IOException("S3 did not delete " + errors.getFirst().key() + ": "
+                    + errors.getFirst().code());
         }
+    }
+
+    private static AwsRequestOverrideConfiguration by(Instant latest) {
+        return AwsRequestOverrideConfiguration.builder()
+                .putExecutionAttribute(SendBy.LATEST, latest)
+                .build();
     }
 
     @Override
@@ -116,6 +200,8 @@ public final class Bucket implements Closeable {
             return work.get();
         } catch (NoSuchKeyException _) {
             throw new NoSuchFileException(locate(name));
+        } catch (InvalidObjectStateException _) {
+            throw new Archived(locate(name));
         } catch (S3Exception e) {
             throw new IOException("S3 answered %d %s for %s"
                     .formatted(e.statusCode(), e.awsErrorDetails().errorCode(), locate(name)));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.Cbor;
 import almanac.engine.tenant.Tenant;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,12 +20,18 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupFolderTest {
     private BackupFolder folder;
     private Path path;
+    private Closeable lock;
 
     @BeforeEach
     void create(@TempDir Path path) throws IOException {
         this.path = path;
         folder = new BackupFolder(new DiskVault(path));
-        folder.vault().lock().close();
+        lock = folder.vault().lock();
+    }
+
+    @AfterEach
+    void unlock() throws IOException {
+        lock.close();
     }
 
     @Test
@@ -46,6 +54,23 @@ class BackupFolderTest {
         assertThatThrownBy(() -> folder.complete(lackingItsTable, folder.backupAt(0)))
                 .isInstanceOf(BackupException.class)
                 .hasMessageContaining("can't be read back");
+        assertThat(folder.files()).isEmpty();
+    }
+
+    @Test
+    void draftThatHasVanishedIsNotTakenForPublished() throws IOException {
+        Path draft = draft(1, 0, Map.of());
+        Files.delete(draft);
+
+        assertThatThrownBy(() -> folder.complete(draft, folder.backupAt(0))).hasMessageContaining("was deleted");
+    }
+
+    @Test
+    void keepDeletesTheStepsOfFullBackupsThatWereDeletedByHand() throws IOException {
+        folder.complete(draft(1, 0, Map.of()), new Link(0, "0123abcd", 1, false).name());
+
+        folder.delete(List.of());
+
         assertThat(folder.files()).isEmpty();
     }
 

@@ -55,6 +55,40 @@ class RetentionTest {
     }
 
     @Test
+    void stepBehindAGapDoesNotCostItsHourThePointThatIsWhole() {
+        Link stranded = new Link(HOUR + 1, CHAIN, 5, false);
+        Link full = new Link(HOUR / 2, "89abcdef", 0, true);
+        Link whole = new Link(HOUR + 2, full.chain(), 1, false);
+        Link newest = new Link(2 * HOUR, "00000000", 0, true);
+
+        assertThat(Retention.kept(List.of(stranded, full, whole, newest), newest, 2 * HOUR, 2))
+                .isEqualTo(Set.of(full, whole, newest));
+    }
+
+    @Test
+    void lastBackupWithATableStaysWhileOneThatLacksTheTableDoes() {
+        List<Retention.Earlier> newestFirst = List.of(
+                new Retention.Earlier("lacks both", true, List.of("old", "young")),
+                new Retention.Earlier("lacks both too", true, List.of("old", "young")),
+                new Retention.Earlier("last with the young table", true, List.of("old")),
+                new Retention.Earlier("earlier with it", true, List.of("old")),
+                new Retention.Earlier("before the young table", true, List.of()),
+                new Retention.Earlier("oldest", true, List.of()));
+
+        assertThat(Retention.spare(newestFirst, 1)).containsExactly("lacks both too", "earlier with it", "oldest");
+    }
+
+    @Test
+    void backupThatCannotBeRecoveredDoesNotCountAmongThoseKept() {
+        List<Retention.Earlier> newestFirst = List.of(
+                new Retention.Earlier("lost an object", false, List.of()),
+                new Retention.Earlier("sound", true, List.of()),
+                new Retention.Earlier("oldest", true, List.of()));
+
+        assertThat(Retention.spare(newestFirst, 1)).containsExactly("oldest");
+    }
+
+    @Test
     void onlyAChainsOwnNamesAreTakenForLinks() {
         Link step = new Link(1_800_000_000_123L, CHAIN, 7, false);
 

@@ -1,0 +1,308 @@
+package almanac.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import almanac.cli.cluster.FreePorts;
+import almanac.cli.cluster.LocalCluster;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.client.Table;
+import almanac.server.backup.Backup;
+import almanac.server.backup.BackupException;
+import almanac.server.backup.Follower;
+import almanac.server.backup.Recovery;
+import almanac.server.backup.Tally;
+import almanac.server.backup.Target;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever happens to a target's files and calls, a backup that counts as good can be recovered. */
+class BackupTargetTest {
+    private static final List<String> KINDS = List.of("\\.backup$", "\\.step$", "objects/base");
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<String> begun = new CopyOnWriteArrayList<>();
+    private Path home;
+    private LocalCluster cluster;
+    private Almanac admin;
+    private Table table;
+    private long firstVersion;
+
+    @BeforeEach
+    void start(@TempDir Path home) throws Exception {
+        this.home = home;
+        Installation almanac = Installation.in(home);
+        almanac.ok(
+                "cluster init --dir prod --port " + FreePorts.find() + " 127.0.0.1=pointer,store,commit,build,serve");
+        almanac.ok("cluster format --cluster prod/cluster.json --id node-1");
+        cluster = LocalCluster.open(home.resolve("prod"));
+        cluster.up();
+        admin = Almanac.connect(
+                List.of(cluster.config().nodes().getFirst().url()),
+                cluster.config().adminToken());
+        admin.createTenant("acme");
+        table = admin.table("acme/prices");
+        firstVersion = table.replace(file("first")).version();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        try {
+            threads.shutdownNow();
+            threads.close();
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    @Test
+    void followerMendsEachFileOfAFolderBeforeItCountsAPoint() throws Exception {
+        Path saved = home.resolve("saved");
+        Supplier<Target> target = () -> Target.of(saved);
+        follow(target);
+        for (String kind : KINDS) {
+            addStep();
+            Files.delete(Path.of(newest(namesIn(saved), kind)));
+            assertNextPointRecovers(target, "deleted " + kind);
+
+            addStep();
+            Path file = Path.of(newest(namesIn(saved), kind));
+            Files.writeString(file, flipped(Files.readString(file, ISO_8859_1)), ISO_8859_1);
+            assertNextPointRecovers(target, "damaged " + kind);
+        }
+        Files.move(saved.resolve("objects"), home.resolve("objects"));
+        assertNextPointRecovers(target, "no objects");
+        Files.move(saved, home.resolve("away"));
+        assertNextPointRecovers(target, "no folder");
+    }
+
+    @Test
+    void followerMendsEachFileOfABucketBeforeItCountsAPoint() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            Supplier<Target> target = () -> bucket.target("prod", "any");
+            Future<?> follower = follow(target);
+            for (String kind : KINDS) {
+                addStep();
+                bucket.change(newest(bucket.keys(""), kind), _ -> null);
+                assertNextPointRecovers(target, "deleted " + kind);
+            }
+            String object = newest(bucket.keys(""), "objects/base");
+            bucket.change(object, file -> new FakeBucket.File(flipped(file.content())));
+            assertNextPointRecovers(target, "overwritten");
+            bucket.change(object, file -> new FakeBucket.File(file.content(), file.tag(), "GLACIER"));
+            assertNextPointRecovers(target, "archived");
+            bucket.change("prod/lock", _ -> new FakeBucket.File("a writer that died"));
+            bucket.change(object, _ -> null);
+            assertNextPointRecovers(target, "taken over");
+
+            int chains = begun.size();
+            bucket.change(object, rot());
+            Installation.await("the rot is found", () -> begun.size() > chains);
+            assertNextPointRecovers(target, "rotten");
+            follower.cancel(true);
+            threads.close();
+        }
+    }
+
+    @Test
+    void backupReplacesAnObjectThatHasRottedInABucket() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            assertThat(backUp(bucket, "prod", "any")).isTrue();
+            bucket.change(newest(bucket.keys(""), "objects/base"), rot());
+
+            assertThat(backUp(bucket, "prod", "any")).isTrue();
+            verify(() -> bucket.target("prod", "any"));
+        }
+    }
+
+    /**
+     * In each prefix, a backup's link stalls at another call, with all that follow. It would copy one object and delete another.
+     * A second backup needs the latter again, and deletes the former. Then the stalled calls arrive. The bucket ignores
+     * conditions, which is the harder case.
+     */
+    @Test
+    void backupThatStallsAtAnyCallSpoilsNeitherItselfNorTheOneThatTakesOver() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(false)) {
+            assertThat(backUp(bucket, "earlier", "any")).isTrue();
+            table.replace(file("second"));
+            Map<String, AtomicInteger> calls = new ConcurrentHashMap<>();
+            Set<String> settled = ConcurrentHashMap.newKeySet();
+            CompletableFuture<Void> mended = new CompletableFuture<>();
+            bucket.beforeEachCall(call -> {
+                AtomicInteger count = calls.computeIfAbsent(call.caller(), _ -> new AtomicInteger());
+                // The lock is renewed by the clock, so its calls have no fixed place.
+                int place = call.key().endsWith("/lock") ? count.get() : count.incrementAndGet();
+                if (call.caller().startsWith("stall")
+                        && place >= Integer.parseInt(call.caller().substring(5))) {
+                    settled.add(call.caller());
+                    mended.join();
+                }
+            });
+            bucket.copy("earlier/", "counted/");
+            assertThat(backUp(bucket, "counted", "counted")).isTrue();
+            List<String> prefixes = IntStream.rangeClosed(
+                            1, calls.get("counted").get())
+                    .mapToObj(place -> "stall" + place)
+                    .toList();
+
+            List<Future<Boolean>> stalled = new ArrayList<>();
+            for (String prefix : prefixes) {
+                bucket.copy("earlier/", prefix + "/");
+                stalled.add(threads.submit(() -> backUp(bucket, prefix, prefix)));
+            }
+            List<Future<Boolean>> second;
+            try {
+                Installation.await(
+                        "all have stalled",
+                        () -> IntStream.range(0, prefixes.size())
+                                .allMatch(index -> settled.contains(prefixes.get(index))
+                                        || stalled.get(index).isDone()));
+                table.restore(firstVersion);
+                second = threads.invokeAll(prefixes.stream()
+                        .<Callable<Boolean>>map(prefix -> () -> backUp(bucket, prefix, "second"))
+                        .toList());
+            } finally {
+                mended.complete(null);
+            }
+
+            int takenOver = 0;
+            for (int index = 0; index < prefixes.size(); index++) {
+                stalled.get(index).get();
+                takenOver += second.get(index).get() ? 1 : 0;
+                List<String> backups = bucket.keys(prefixes.get(index) + "/").stream()
+                        .filter(key -> key.endsWith(".backup"))
+                        .toList();
+                assertThat(backups).isNotEmpty();
+                for (String backup : backups) {
+                    assertThatCode(() -> verify(() -> bucket.target(backup, "any")))
+                            .as(backup)
+                            .doesNotThrowAnyException();
+                }
+            }
+            assertThat(takenOver).isPositive();
+        }
+    }
+
+    /** Whether it succeeded. */
+    private boolean backUp(FakeBucket bucket, String prefix, String caller) {
+        try (Target target = bucket.target(prefix, caller)) {
+            return Backup.take(cluster.config(), target, OptionalInt.of(1), new Tally())
+                    .damaged()
+                    .isEmpty();
+        } catch (IOException | UncheckedIOException | BackupException _) {
+            return false;
+        }
+    }
+
+    private Future<?> follow(Supplier<Target> into) throws Exception {
+        Future<?> follower = threads.submit(() -> {
+            try (Target target = into.get()) {
+                Follower.follow(cluster.config(), target, 24, new Tally(), new Follower.Listener() {
+                    @Override
+                    public void began(Backup.Result first) {
+                        begun.add(first.file());
+                    }
+
+                    @Override
+                    public void lacks(List<String> damaged) {}
+
+                    @Override
+                    public void failed(Exception failure) {}
+
+                    @Override
+                    public void caughtUp() {}
+                });
+                return null;
+            }
+        });
+        Installation.await("it follows", () -> !begun.isEmpty() || follower.isDone());
+        assertThat(follower).isNotDone();
+        return follower;
+    }
+
+    private void addStep() throws Exception {
+        table.put("k1", Map.of("price", "edited"));
+        awaitPoint();
+    }
+
+    private void assertNextPointRecovers(Supplier<Target> target, String harm) throws Exception {
+        awaitPoint();
+        assertThatCode(() -> verify(target)).as(harm).doesNotThrowAnyException();
+    }
+
+    private void awaitPoint() throws Exception {
+        Instant now = Instant.now();
+        Installation.await("the status has a newer backup", () -> {
+            String time = admin.status().at("/nodes/0/backup/time").asString();
+            return time.endsWith("Z") && Instant.parse(time).isAfter(now);
+        });
+    }
+
+    private static void verify(Supplier<Target> backups) throws IOException {
+        try (Target target = backups.get()) {
+            assertThat(Recovery.of(target).verify(new Tally()).tables()).isEqualTo(1);
+        }
+    }
+
+    private static List<String> namesIn(Path folder) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String within : List.of("", "steps", "objects")) {
+            try (Stream<Path> files = Files.list(folder.resolve(within))) {
+                files.forEach(file -> names.add(file.toString()));
+            }
+        }
+        return names;
+    }
+
+    private static String newest(List<String> names, String kind) {
+        return names.stream()
+                .filter(name -> name.matches(".*" + kind + ".*"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /** No listing shows it. */
+    private static UnaryOperator<FakeBucket.File> rot() {
+        return file -> new FakeBucket.File(flipped(file.content()), file.tag(), file.storageClass());
+    }
+
+    /** In the header of a full backup or a step. */
+    private static String flipped(String bytes) {
+        return bytes.substring(0, 30) + (char) (bytes.charAt(30) ^ 1) + bytes.substring(31);
+    }
+
+    /** Too large to travel in a pack. */
+    private static Csv file(String label) {
+        return Csv.of(IntStream.range(0, 30_000)
+                .mapToObj(row -> "k" + row + "," + label + row + "\n")
+                .collect(Collectors.joining("", "sku,price\n", "")));
+    }
+}
