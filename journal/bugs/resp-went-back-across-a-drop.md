@@ -1,6 +1,6 @@
 # In a RESP pipeline across a drop, a copy's version could go back
 
-Names: suspected (OpenReads)
+Names: resp-went-back-across-a-drop
 State: fixed
 
 ## Who found it
@@ -19,7 +19,7 @@ Only in a unit test. Open reads found version 10, no table, and 8 at a copy that
 
 The two are kept apart. On a cluster with one copy and with two, under edits and a drop, none of 370,000 pipelined replies then went back, at holders or forwarded.
 
-A connection can still get an older version from another copy, when the one that gave the newer is out of reach. The promise is for each copy, and `min_version` reads forward across them.
+A connection could still get an older version from another copy, when the one that gave the newer was out of reach. It stays at one node for its life, so [that node's floor](other-roles-went-back.md) now prevents it.
 
 ## Cost
 

@@ -3,7 +3,6 @@ package almanac.engine.copy;
 import static almanac.engine.port.RowCache.NO_ROW;
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.core.Limits;
 import almanac.engine.port.RowCache;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
@@ -50,7 +49,7 @@ public final class CachedRows {
         if (loaded == null || !loaded.view().equals(view) || !loaded.isOnDisk(true)) {
             return view;
         }
-        return view.through((keys, files) -> find(copy, fileOf(loaded), keys, files));
+        return view.through((keys, maxBytes, files) -> find(copy, fileOf(loaded), keys, maxBytes, files));
     }
 
     /** What a read of the view gives, or null if it needs the disk. */
@@ -64,8 +63,8 @@ public final class CachedRows {
             return null;
         }
         boolean[] missed = {false};
-        T result = read.apply(view.through((keys, _) -> {
-            Rows rows = find(copy, fileOf(loaded), keys, null);
+        T result = read.apply(view.through((keys, maxBytes, _) -> {
+            Rows rows = find(copy, fileOf(loaded), keys, maxBytes, null);
             missed[0] |= rows == null;
             return rows;
         }));
@@ -76,7 +75,8 @@ public final class CachedRows {
         return loaded.parts().getLast().files().id;
     }
 
-    private @Nullable Rows find(Copy copy, long file, Keys keys, @Nullable Function<Keys, @Nullable Rows> files) {
+    private @Nullable Rows find(
+            Copy copy, long file, Keys keys, int maxBytes, @Nullable Function<Keys, @Nullable Rows> files) {
         RowCache.Share share = cache.of(copy.name.tenant());
         byte[][] values = new byte[keys.count()][];
         for (int index = 0; index < values.length; index++) {
@@ -105,17 +105,17 @@ public final class CachedRows {
         }
         hits.add(values.length - lacking.length);
         misses.add(lacking.length);
-        return join(values);
+        return join(values, maxBytes);
     }
 
-    /** Null if they make a heavy lookup, as when one row is asked for many times. */
+    /** Null if they hold too many bytes, as when one row is asked for many times. */
     @SuppressWarnings("ReferenceEquality") // A row of no cells is empty too.
-    private static @Nullable Rows join(byte[][] values) {
+    private static @Nullable Rows join(byte[][] values, int maxBytes) {
         Encoder bytes = new Encoder();
         long[] spans = new long[values.length];
         for (int index = 0; index < values.length; index++) {
             spans[index] = values[index] == NO_ROW ? Span.ABSENT : Span.of(bytes.size(), values[index].length);
-            if (bytes.raw(values[index], 0, values[index].length).size() > Limits.LIGHT_BYTES) {
+            if (bytes.raw(values[index], 0, values[index].length).size() > maxBytes) {
                 return null;
             }
         }

@@ -53,7 +53,7 @@ public final class Copies {
     private final Catalog catalog;
     private final MappedFiles disk;
     private final CopyFiles files;
-    private final HeldCopies copies = new HeldCopies();
+    private final HeldCopies copies;
     private final Freshness freshness;
     private final Follower follower;
     private final Reshares reshares;
@@ -76,6 +76,7 @@ public final class Copies {
             Residences residences,
             CopyFiles files,
             Standstills standstills) {
+        this.copies = new HeldCopies(catalog, settings);
         this.residences = residences;
         this.self = self;
         this.settings = settings;
@@ -219,13 +220,27 @@ public final class Copies {
         return copies.get(name);
     }
 
-    /** The version below which this node shouldn't answer, since it may have given that one. */
-    public long floor(TableName name) {
-        return copies.floor(name);
+    public Floors floors() {
+        return copies.floors;
     }
 
-    public void noteAnswered(TableName name, long version) {
-        copies.noteAnswered(name, version);
+    /** Waits until the copy has all that was committed up to a revision, and returns whether it has. */
+    public boolean awaitRevision(TableName name, long revision, long millis) {
+        long deadline = scheduler.monotonicMillis() + millis;
+        if (!catalog.awaitUntil(() -> catalog.revision() >= revision, millis)) {
+            return false;
+        }
+        Copy copy = copies.get(name);
+        if (copy != null && copy.levelAtRevision >= revision) {
+            return true;
+        }
+        Pointer pointer = catalog.get(Pointer.FAMILY, name.toString());
+        if (pointer == null) {
+            return false;
+        }
+        copy = await(name, pointer.version(), deadline - scheduler.monotonicMillis());
+        TableView view = copy == null ? null : copy.view();
+        return view != null && view.version() >= pointer.version();
     }
 
     /** Call this before reading the view that it labels. */

@@ -35,6 +35,9 @@ public final class Copy {
     /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
     volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
 
+    /** A revision up to which it had all commits when it last fell behind, or 0. */
+    long levelAtRevision;
+
     /** Counted without a lock by any thread, and so only roughly. */
     int keysLookedUp;
 

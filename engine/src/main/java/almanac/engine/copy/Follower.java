@@ -223,13 +223,16 @@ final class Follower {
         }
         if (wanted == null || isOfFormerTenant(copy)) {
             TableView last = copy.view();
-            copies.noteAnswered(
+            copies.floors.noteOwn(
                     name, last != null ? last.version() : copy.sleeper != null ? copy.sleeper.version() : 0);
             copy.withdraw();
         }
         copy.wanted = wanted;
         if (!behind.add(copy)) {
             return null;
+        }
+        if (copy.view() != null) {
+            copy.levelAtRevision = freshness.barrierRevision();
         }
         copy.behindSinceMillis = scheduler.monotonicMillis();
         copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, freshness.mirrorAsOfMillis());

@@ -11,6 +11,7 @@ final class Freshness {
     private final Scheduler scheduler;
     private final Catalog catalog;
     private volatile long mirrorAsOfMillis = Long.MIN_VALUE / 2;
+    private volatile long barrierRevision;
 
     Freshness(Scheduler scheduler, Catalog catalog) {
         this.scheduler = scheduler;
@@ -21,6 +22,12 @@ final class Freshness {
         long askedAt = scheduler.monotonicMillis();
         catalog.sync();
         mirrorAsOfMillis = askedAt;
+        barrierRevision = catalog.revision();
+    }
+
+    /** Where the mirror was when it passed its last barrier. */
+    long barrierRevision() {
+        return barrierRevision;
     }
 
     /** When the last barrier that the mirror has passed was asked for. */

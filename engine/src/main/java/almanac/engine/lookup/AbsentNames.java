@@ -4,52 +4,81 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * A set of names in a fixed room, which forgets some when it is crowded. It holds only hashes, so that a search takes one cache miss.
- * They are universal and seeded: however a name is chosen, the chance that it passes for one of a million others is under 2^-32,
- * which is that of a checksum's mistake. Any thread may search, and one at a time change it.
+ * A set of names in a fixed room, which forgets some when it is crowded. A hash finds a name, and its bytes decide. Any thread may
+ * search, and one at a time change it.
  */
 final class AbsentNames {
     private static final int WAYS = 8;
     private static final int MOST_SLOTS = 1 << 20;
     private static final long EMPTY = 0;
+    private static final byte[] NO_NAME = {};
+
+    /** A hash, a reference and an array's header. */
+    private static final int SLOT_BYTES = 32;
+
+    private static final int USUAL_NAME_BYTES = 32;
 
     private final Hasher64 hasher;
-    private final AtomicLongArray slots;
+    private final AtomicLongArray hashes;
+    private final AtomicReferenceArray<byte[]> names;
+
+    /** What is left for the names' own bytes. */
+    private long roomBytes;
+
     private int displaced;
 
     AbsentNames(long mostBytes, long seed) {
         hasher = Hashing.polymurHash2_0(/* tweak= */ 0, seed);
-        slots = new AtomicLongArray(Integer.highestOneBit(Math.clamp(mostBytes / Long.BYTES, WAYS, MOST_SLOTS)));
+        int slots = Integer.highestOneBit(Math.clamp(mostBytes / (SLOT_BYTES + USUAL_NAME_BYTES), WAYS, MOST_SLOTS));
+        hashes = new AtomicLongArray(slots);
+        byte[][] none = new byte[slots][];
+        Arrays.fill(none, NO_NAME);
+        names = new AtomicReferenceArray<>(none);
+        roomBytes = Math.max(0, mostBytes - (long) SLOT_BYTES * slots);
     }
 
     boolean contains(String name) {
-        long hash = hashOf(name);
-        return slotWith(hash, hash) >= 0;
+        return slotOf(name.getBytes(UTF_8)) >= 0;
     }
 
     void add(String name) {
-        long hash = hashOf(name);
-        if (slotWith(hash, hash) < 0) {
-            int free = slotWith(hash, EMPTY);
-            slots.set(free >= 0 ? free : firstSlot(hash) + Math.floorMod(displaced++, WAYS), hash);
+        byte[] bytes = name.getBytes(UTF_8);
+        if (slotOf(bytes) >= 0) {
+            return;
+        }
+        long hash = hashOf(bytes);
+        int slot = firstSlot(hash) + Math.floorMod(displaced++, WAYS);
+        for (int other = firstSlot(hash); other < firstSlot(hash) + WAYS; other++) {
+            slot = hashes.get(other) == EMPTY ? other : slot;
+        }
+        set(slot, hash, bytes);
+        while (roomBytes < 0) {
+            set(Math.floorMod(displaced++, hashes.length()), EMPTY, NO_NAME);
         }
     }
 
     void remove(String name) {
-        long hash = hashOf(name);
-        int slot = slotWith(hash, hash);
+        int slot = slotOf(name.getBytes(UTF_8));
         if (slot >= 0) {
-            slots.set(slot, EMPTY);
+            set(slot, EMPTY, NO_NAME);
         }
     }
 
-    /** Among those of a hash, or -1. */
-    private int slotWith(long hash, long content) {
+    private void set(int slot, long hash, byte[] name) {
+        roomBytes += names.getAndSet(slot, name).length - name.length;
+        hashes.set(slot, hash);
+    }
+
+    /** Or -1. */
+    private int slotOf(byte[] name) {
+        long hash = hashOf(name);
         for (int slot = firstSlot(hash), end = slot + WAYS; slot < end; slot++) {
-            if (slots.get(slot) == content) {
+            if (hashes.get(slot) == hash && Arrays.equals(names.get(slot), name)) {
                 return slot;
             }
         }
@@ -57,11 +86,11 @@ final class AbsentNames {
     }
 
     private int firstSlot(long hash) {
-        return (int) (hash >>> Integer.SIZE) & (slots.length() - WAYS);
+        return (int) (hash >>> Integer.SIZE) & (hashes.length() - WAYS);
     }
 
-    private long hashOf(String name) {
-        long hash = hasher.hashBytesToLong(name.getBytes(UTF_8));
+    private long hashOf(byte[] name) {
+        long hash = hasher.hashBytesToLong(name);
         return hash == EMPTY ? 1 : hash;
     }
 }

@@ -8,6 +8,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.copy.AwaitedVersions;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
+import almanac.engine.copy.Floors;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -16,6 +17,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.storage.OpenRowSets;
 import almanac.engine.tenant.Rates;
+import almanac.engine.tenant.Tenant;
 import almanac.format.cells.Keys;
 import almanac.format.view.TableView;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ public final class Lookups {
 
     private final Node node;
     private final @Nullable Copies copies;
+    private final Floors floors;
     private final Rates rates;
     private final Budget budget;
     private final Losses losses;
@@ -54,6 +57,7 @@ public final class Lookups {
         this.elders = elders;
         this.node = node;
         this.copies = copies;
+        this.floors = copies == null ? new Floors(node.catalog(), node.settings()) : copies.floors();
         this.rates = rates;
         this.budget = budget;
         this.losses = new Losses(node.catalog());
@@ -263,13 +267,17 @@ public final class Lookups {
         if (own != null) {
             own.wake(lookup.table());
         }
-        long floor = copies == null ? 0 : copies.floor(lookup.table());
+        return requireNonNull(aboveFloor(lookup, raised -> fromAnyCopy(raised, allowance, deadline, ownFirst)));
+    }
+
+    /** Asks for no version below one that this node has given. */
+    private @Nullable Answer aboveFloor(Lookup lookup, Function<Lookup, @Nullable Answer> ask) {
+        long floor = floors.of(lookup.table()).version();
         if (floor <= lookup.minVersion()) {
-            return fromAnyCopy(lookup, allowance, deadline, ownFirst);
+            return ask.apply(lookup);
         }
         try {
-            Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, lookup.waitMillis());
-            return fromAnyCopy(atFloor, allowance, deadline, ownFirst);
+            return ask.apply(new Lookup(lookup.table(), lookup.keys(), floor, lookup.waitMillis()));
         } catch (AlmanacException e) {
             // The client didn't ask for that version.
             throw e.code() != ErrorCode.VERSION_NOT_REACHED
@@ -292,8 +300,10 @@ public final class Lookups {
         List<String> holders = new ArrayList<>(located.whereabouts().holders());
         holders.remove(node.id());
         Collections.rotate(holders, node.id().hashCode());
-        return new OtherCopies(node, lookup, allowance, located.tenantGeneration())
-                .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
+        return aboveFloor(
+                lookup,
+                raised -> new OtherCopies(node, floors, raised, allowance, located.tenantGeneration())
+                        .ask(holders, deadline.waitEndMillis(), deadline.endMillis()));
     }
 
     private void countKeys(Lookup lookup) {
@@ -327,14 +337,12 @@ public final class Lookups {
                 }
             }
         }
-        Answer answer =
-                new OtherCopies(node, lookup, allowance).ask(holders, deadline.waitEndMillis(), deadline.endMillis());
+        long tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
+        Answer answer = new OtherCopies(node, floors, lookup, allowance, tenantGeneration)
+                .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
         if (answer == null) {
             absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
             throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
-        }
-        if (copies != null) {
-            copies.noteAnswered(lookup.table(), answer.version());
         }
         return answer;
     }

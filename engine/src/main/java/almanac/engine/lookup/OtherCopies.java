@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.cluster.HeavyCalls;
+import almanac.engine.copy.Floors;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.node.Node;
 import almanac.engine.storage.Damage;
 import almanac.engine.task.Hedged;
-import almanac.engine.tenant.Tenant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +43,8 @@ final class OtherCopies {
     private static final int FIRST_HEAVY_BYTES = 1 << 20;
 
     private final Node node;
+    private final Floors floors;
+    private final long minRevision;
     private final Lookups.Lookup lookup;
     private final Allowance allowance;
     private final Charge charge;
@@ -56,15 +58,9 @@ final class OtherCopies {
 
     private volatile @Nullable KnownColumns known;
 
-    OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
-        this(
-                node,
-                lookup,
-                allowance,
-                Tenant.generation(node.catalog(), lookup.table().tenant()));
-    }
-
-    OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration) {
+    OtherCopies(Node node, Floors floors, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration) {
+        this.floors = floors;
+        this.minRevision = floors.of(lookup.table()).revision();
         this.node = node;
         this.lookup = lookup;
         this.allowance = allowance;
@@ -107,9 +103,8 @@ final class OtherCopies {
             }
             return null;
         }
-        Answer light = reply.answer();
-        if (light != null) {
-            return keep(light);
+        if (reply.answer() != null) {
+            return keep(reply);
         }
         return allowance.alone(() -> heavy(inOrder));
     }
@@ -220,10 +215,9 @@ final class OtherCopies {
             if (reply == null) {
                 return null;
             }
-            Answer answer = reply.answer();
-            if (answer != null) {
+            if (reply.answer() != null) {
                 allowance.measured(reply.neededBytes());
-                return keep(answer);
+                return keep(reply);
             }
             if (reply.neededBytes() > SlicedLookup.MAX_BYTES) {
                 allowance.measured(reply.neededBytes());
@@ -243,7 +237,8 @@ final class OtherCopies {
             }
             byte[] rows =
                     Parcels.fetch(node.scheduler(), node.members(), holder, reply.parcel(), (int) reply.neededBytes());
-            return new Relayed.Reply(requireNonNull(reply.answer()).withRowBytes(rows), rows.length, null, null);
+            return new Relayed.Reply(
+                    requireNonNull(reply.answer()).withRowBytes(rows), rows.length, null, reply.revision(), null);
         } finally {
             charge.giveBack(bytes);
         }
@@ -254,7 +249,9 @@ final class OtherCopies {
         known = allowance.columnsOf(lookup.table());
     }
 
-    private Answer keep(Answer sent) {
+    private Answer keep(Relayed.Reply reply) {
+        Answer sent = requireNonNull(reply.answer());
+        floors.note(lookup.table(), sent.version(), reply.revision());
         KnownColumns columns = known;
         return allowance.keep(lookup.table(), columns == null ? sent : columns.restore(sent), charge::force);
     }
@@ -266,6 +263,7 @@ final class OtherCopies {
                 tenantGeneration,
                 lookup.keys(),
                 lookup.minVersion(),
+                minRevision,
                 Math.max(0, waitMillis),
                 room,
                 columns == null ? KnownColumns.NONE : columns.digest());

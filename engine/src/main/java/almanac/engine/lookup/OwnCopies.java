@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
 import almanac.engine.core.AlmanacException;
@@ -153,6 +155,10 @@ final class OwnCopies {
             long waitEndMillis = node.nowMillis() + lookup.waitMillis();
             awaitTenant(lookup);
             wake(lookup.table());
+            if (lookup.minRevision() > 0
+                    && !copies.awaitRevision(lookup.table(), lookup.minRevision(), waitEndMillis - node.nowMillis())) {
+                throw noCopy(lookup.table());
+            }
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
                 Answer light = awaitLight(
@@ -161,7 +167,11 @@ final class OwnCopies {
                 light = light == null ? null : KnownColumns.without(lookup.knownColumns(), light);
                 // The columns' names travel with the rows, and need room too.
                 return new Relayed.Reply(
-                        light == null || light.namesBytes() > lookup.mostBytes() ? null : light, 0, null, charge);
+                        light == null || light.namesBytes() > lookup.mostBytes() ? null : light,
+                        0,
+                        null,
+                        revisionOf(lookup),
+                        charge);
             }
             long[] needed = {0};
             Answer heavy = heavy(lookup.table(), lookup.keys(), lookup.minVersion(), charge, bytes -> {
@@ -174,17 +184,24 @@ final class OwnCopies {
             refuseFormerTenant(lookup);
             heavy = heavy == null ? null : KnownColumns.without(lookup.knownColumns(), heavy);
             if (heavy == null || needed[0] <= Parcels.PIECE_BYTES) {
-                return new Relayed.Reply(heavy, needed[0], null, charge);
+                return new Relayed.Reply(heavy, needed[0], null, revisionOf(lookup), charge);
             }
             return new Relayed.Reply(
                     heavy.withRowBytes(new byte[0]),
                     needed[0],
                     parcels.keep(heavy.rows().bytes(), charge),
+                    revisionOf(lookup),
                     null);
         } catch (RuntimeException | Error e) {
             charge.close();
             throw e;
         }
+    }
+
+    /** That of the table's last commit, which no copy here is ahead of. */
+    private long revisionOf(Relayed lookup) {
+        Versioned<Pointer> pointer = node.pointer(lookup.table());
+        return pointer.value() != null ? pointer.generation() : node.catalog().revision();
     }
 
     /** Until this mirror has the asker's tenant, the copy may be of an earlier one with that name. */

@@ -1,14 +1,32 @@
 package almanac.engine.lookup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AbsentNamesTest {
     @Test
-    void crowdedSetForgetsNamesButMakesNoneUp() {
+    void nameWithTheHashOfAnAbsentOneIsNotAbsent() {
+        String absent = "acme/imaiohiocneomchi";
+        String existing = "acme/ongegoeedjlnlgka";
+        Hasher64 hasher = Hashing.polymurHash2_0(/* tweak= */ 0, /* seed= */ 1);
+        assertThat(hasher.hashBytesToLong(existing.getBytes(UTF_8)))
+                .isEqualTo(hasher.hashBytesToLong(absent.getBytes(UTF_8)));
         AbsentNames names = new AbsentNames(8 << 10, 1);
+
+        names.add(absent);
+
+        assertThat(names.contains(absent)).isTrue();
+        assertThat(names.contains(existing)).isFalse();
+    }
+
+    @Test
+    void crowdedSetForgetsNamesButMakesNoneUp() {
+        AbsentNames names = new AbsentNames(64 << 10, 1);
         for (int table = 0; table < 20_000; table++) {
             names.add("acme/" + table);
             assertThat(names.contains("acme/" + table)).isTrue();

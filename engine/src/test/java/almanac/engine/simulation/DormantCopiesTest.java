@@ -94,7 +94,7 @@ class DormantCopiesTest {
             scene.outside.sleep(1000);
             assertThat(node.disk.shelved).isEmpty();
             assertThat(node.engine.copies().count()).isZero();
-            assertThat(node.engine.copies().floor(TABLE)).isGreaterThanOrEqualTo(4);
+            assertThat(node.engine.copies().floors().of(TABLE).version()).isGreaterThanOrEqualTo(4);
         });
     }
 

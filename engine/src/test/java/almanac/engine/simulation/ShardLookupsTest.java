@@ -10,6 +10,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.core.Role;
 import almanac.engine.lookup.Allowance;
 import almanac.engine.lookup.Answer;
@@ -57,6 +58,24 @@ class ShardLookupsTest {
             }
             assertThat(valuesOf(lookup(scene, scene.front, version, keys(3, 200))))
                     .containsOnly("first");
+        });
+    }
+
+    @Test
+    void largestRowsOfShardsOnTheDiskAreReadAtAnyNode() {
+        Scene.nightly(scene -> {
+            load(scene, 1);
+            String large = "x".repeat(Limits.LIGHT_BYTES + 1000);
+            String[] lines = Scene.file(ROWS, "next");
+            lines[1] = "k0," + large;
+            scene.cluster.with(Role.SERVE).forEach(machine -> machine.disk.memory.bytes = 0);
+            long version = scene.replace("", lines).version();
+            scene.outside.sleep(3000);
+
+            for (Machine machine : scene.cluster.with(Role.SERVE)) {
+                assertThat(valuesOf(lookup(scene, machine, version, List.of("k0", "k1", "k0"))))
+                        .containsExactly(large, "next", large);
+            }
         });
     }
 

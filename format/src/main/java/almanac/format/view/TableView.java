@@ -182,6 +182,7 @@ public final class TableView {
             int[] places = probe.keepOnly(StripeSet.NONE);
             Rows found = baseReads.find(
                     keys.at(places),
+                    maxBytes,
                     some -> new TableView(version, schema, hash, base == null ? List.of() : List.of(base), rows)
                             .lookup(some, maxBytes));
             if (found == null) {

@@ -1,0 +1,82 @@
+package almanac.engine.copy;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.core.Settings;
+import almanac.engine.core.TableName;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node's next answer from a table must reach, so that it never goes back. That is the newest version that it has given, from its own copy or
+ * another's. Where it has forgotten that, for lack of room or by a restart, it is a revision of the map that covers all that it
+ * has forgotten. Tasks only.
+ */
+public final class Floors {
+    private static final int MOST_TABLES = 20_000;
+    private static final int CACHE_BYTES_PER_TABLE = 8 << 10;
+
+    /** A copy must have that version, and all that was committed up to that revision. */
+    public record Floor(long version, long revision) {}
+
+    /** @param revision the version was committed by then */
+    private record Answered(long version, long revision) {}
+
+    private final Catalog catalog;
+    private final Function<TableName, @Nullable Copy> copies;
+    private final int mostTables;
+
+    /** For tables without a copy here. The one that was asked for longest ago goes first. */
+    private final SequencedMap<TableName, Answered> answered = new LinkedHashMap<>();
+
+    private long forgottenRevision;
+    private long newestRevision;
+
+    /** For a node that doesn't serve. */
+    public Floors(Catalog catalog, Settings settings) {
+        this(catalog, settings, _ -> null);
+    }
+
+    Floors(Catalog catalog, Settings settings, Function<TableName, @Nullable Copy> copies) {
+        this.catalog = catalog;
+        this.copies = copies;
+        this.mostTables = Math.clamp(settings.cacheBytes() / CACHE_BYTES_PER_TABLE, 1, MOST_TABLES);
+    }
+
+    public Floor of(TableName name) {
+        long version = versionOf(name);
+        return new Floor(version, version > 0 ? 0 : Math.max(forgottenRevision, catalog.firstBarrierRevision()));
+    }
+
+    /** @param revision one by which that version was committed */
+    public void note(TableName name, long version, long revision) {
+        newestRevision = Math.max(newestRevision, revision);
+        Copy copy = copies.apply(name);
+        if (copy != null) {
+            copy.relayedVersion = Math.max(copy.relayedVersion, version);
+            return;
+        }
+        Answered before = answered.get(name);
+        answered.putLast(
+                name, before != null && before.version() >= version ? before : new Answered(version, revision));
+        if (answered.size() > mostTables) {
+            forgottenRevision = Math.max(
+                    forgottenRevision, answered.pollFirstEntry().getValue().revision());
+        }
+    }
+
+    /** For a version that this node's own copy has had, or has kept as its floor. */
+    void noteOwn(TableName name, long version) {
+        note(name, version, Math.max(newestRevision, catalog.revision()));
+    }
+
+    long versionOf(TableName name) {
+        Copy copy = copies.apply(name);
+        if (copy != null) {
+            return copy.floor();
+        }
+        Answered last = answered.get(name);
+        return last == null ? 0 : last.version();
+    }
+}

@@ -1,0 +1,152 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Lookups;
+import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node never answers from an older version than it has forwarded, though only a copy that is behind is in reach. */
+class FloorsTest {
+    private static final String BEHIND = "serve-1";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit-1", "build-2"})
+    void nodeThatDoesNotServeRefusesRatherThanGoBack(String id) {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(id);
+            Network.Hold news = leaveOneCopyBehind(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            assertWaitsForTheCopyBehind(scene, asked, news);
+        });
+    }
+
+    @Test
+    void nodeWithoutAMapRefusesRatherThanGoBack() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine("build-2");
+            Network.Hold news = leaveOneCopyBehind(scene);
+            restartWithoutAMap(scene, asked);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            assertWaitsForTheCopyBehind(scene, asked, news);
+        });
+    }
+
+    @Test
+    void nodeThatHasRestartedRefusesRatherThanGoBack() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine("build-2");
+            Network.Hold news = leaveOneCopyBehind(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            asked.crash();
+            asked.start();
+            scene.outside.sleep(1000);
+
+            assertWaitsForTheCopyBehind(scene, asked, news);
+        });
+    }
+
+    @Test
+    void nodeThatHasForwardedMoreTablesThanItRemembersRefusesRatherThanGoBack() {
+        Scene.small(scene -> {
+            Machine asked = scene.cluster.machine("build-2");
+            List<TableName> others = IntStream.range(0, 150)
+                    .mapToObj(table -> new TableName("acme", "t" + table))
+                    .toList();
+            scene.auditor.stop();
+            others.forEach(table -> scene.send(scene.upload(table, "", file(1, "1"))));
+            Network.Hold news = leaveOneCopyBehind(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            others.forEach(table -> versionFrom(scene, asked, table, 0));
+
+            assertWaitsForTheCopyBehind(scene, asked, news);
+        });
+    }
+
+    @Test
+    void copyThatFellBehindAfterTheNodeStartedStillAnswersThroughIt() {
+        Scene.large(scene -> {
+            scene.replace("", file(4, "1"));
+            scene.outside.sleep(2000);
+            scene.network.holdRequests(
+                    starting("get").and(message -> message.from().equals(BEHIND)));
+            scene.put("k0", "a=2");
+            isolateTheCopiesAhead(scene);
+
+            assertThat(versionFrom(scene, scene.cluster.machine("build-2"), TABLE, 0))
+                    .isEqualTo(1);
+        });
+    }
+
+    @Test
+    @KnownBug("forwarded-lookups-went-back")
+    void nodeThatRestartsWithoutThePointerServiceDoesNotGoBack() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine("build-2");
+            leaveOneCopyBehind(scene);
+            long first = versionFrom(scene, asked, TABLE, 2);
+            restartWithoutAMap(scene, asked);
+            isolateTheCopiesAhead(scene);
+
+            try {
+                assertThat(versionFrom(scene, asked, TABLE, 0)).isGreaterThanOrEqualTo(first);
+            } catch (AlmanacException refusal) {
+                assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+            }
+        });
+    }
+
+    /** At version 1, where the others have 2. */
+    private static Network.Hold leaveOneCopyBehind(Scene scene) {
+        scene.replace("", file(4, "1"));
+        scene.outside.sleep(2000);
+        Network.Hold news = scene.network.holdReplies(
+                starting("feed").and(message -> message.from().equals(BEHIND)));
+        scene.put("k0", "a=2");
+        return news;
+    }
+
+    private static void restartWithoutAMap(Scene scene, Machine machine) {
+        machine.crash();
+        scene.network.cut(machine.id, Network.POINTER);
+        machine.start();
+        scene.outside.sleep(2500);
+    }
+
+    private static void assertWaitsForTheCopyBehind(Scene scene, Machine asked, Network.Hold news) {
+        isolateTheCopiesAhead(scene);
+        assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+        news.release();
+        assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+    }
+
+    private static void isolateTheCopiesAhead(Scene scene) {
+        scene.cluster.with(Role.SERVE).stream()
+                .filter(machine -> !machine.id.equals(BEHIND))
+                .forEach(scene::isolate);
+    }
+
+    private static long versionFrom(Scene scene, Machine asked, TableName table, long minVersion) {
+        Lookups.Lookup lookup = new Lookups.Lookup(table, Keys.of(List.of("k0")), minVersion, 2000);
+        return scene.outside
+                .await(asked.serve(engine -> Readers.lookUp(engine, lookup)))
+                .version();
+    }
+}
