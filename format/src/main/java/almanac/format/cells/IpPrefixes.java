@@ -15,7 +15,8 @@ public final class IpPrefixes {
     private static final Pattern NUMBER = Pattern.compile("\\d{1,39}");
     private static final Pattern LENGTH = Pattern.compile("/?\\d{1,3}");
 
-    private record Point(BigInteger value, int bits) {}
+    /** An address, and the bits of its family. */
+    public record Point(BigInteger value, int bits) {}
 
     private IpPrefixes() {}
 
@@ -88,8 +89,8 @@ public final class IpPrefixes {
         return new String(text.array(), 0, text.size(), UTF_8);
     }
 
-    /** In the family that it is written in. */
-    private static @Nullable Point pointOf(String address) {
+    /** In the family that it is written in. Null unless it is an address. */
+    public static @Nullable Point pointOf(String address) {
         byte[] text = address.getBytes(UTF_8);
         IpRange parsed = IpRange.parseAddress(text, 0, text.length);
         if (parsed == null) {

@@ -53,7 +53,7 @@ public record Header(
 
     /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. */
     public String topOfPart(SkippedLines leftOut) {
-        return reportLines.top(separator, new CutNote(firstRowLine, leftOut));
+        return reportLines.top(separator, firstRowLine, leftOut);
     }
 
     /**

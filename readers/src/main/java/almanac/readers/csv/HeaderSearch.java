@@ -3,7 +3,6 @@ package almanac.readers.csv;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
-import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import java.util.List;
 import java.util.Map;
@@ -115,11 +114,12 @@ public final class HeaderSearch {
     private Top skipPrologue() {
         possible = Separators.allowedBy(dialect.delimiter());
         long skipped = layout.skipLines() == null ? 0 : Math.min(layout.skipLines(), WINDOW_BYTES + 1);
-        Matcher prologue =
-                PROLOGUE.matcher(file.text().first(OtherFormats.START_BYTES).latin1());
+        // A note comes only with skip_lines=, so it is whole before any row is taken for the header.
+        int window = OtherFormats.START_BYTES + (guesses() ? 0 : CutNote.MOST_BYTES);
+        Matcher prologue = PROLOGUE.matcher(file.text().first(window).latin1());
         hasHint = false;
         cut = null;
-        if (prologue.lookingAt() && prologue.end() < OtherFormats.START_BYTES) {
+        if (prologue.lookingAt() && prologue.end() < window) {
             String hinted = prologue.group(1);
             hasHint = hinted != null && !prologue.group().startsWith(ReportLines.ADDED_HINT);
             cut = prologue.group(2) == null ? null : CutNote.parse(prologue.group(2));
@@ -138,9 +138,16 @@ public final class HeaderSearch {
                     .because("The file is empty. Its first line must name the columns.")
                     .with("part", part);
         }
+        boolean mayHaveTitle = guesses() && !isListWithComments(rows);
+        int wanted = Preamble.rowsToJudge(rows);
+        List<TopRow> judged =
+                mayHaveTitle && wanted > Top.SAMPLE_ROWS ? top.sample(syntax, possible, mayWait, wanted) : rows;
+        if (judged == null) {
+            return null;
+        }
         int index;
         try {
-            index = guesses() && !isListWithComments(rows) ? Preamble.findHeader(rows, separatorKnown) : 0;
+            index = mayHaveTitle ? Preamble.findHeader(judged, judged.size() < wanted, separatorKnown) : 0;
             if (guesses() && index == 0 && syntax.comment().isEmpty()) {
                 Preamble.refuseWideTitle(rows);
             }
@@ -197,8 +204,9 @@ public final class HeaderSearch {
             sample.refuseQuotedRows();
         }
         List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
-        ReportLines report = new ReportLines(row, names, underline, hasHint, layout.skipReportLines());
         LinesAbove above = new LinesAbove(file, row.line(), syntax, separator);
+        List<String> titles = cut != null ? cut.titles() : above.likeRows(names.size());
+        ReportLines report = new ReportLines(row, names, underline, titles, hasHint, layout.skipReportLines());
         // The line below a cut part's header belongs to its top, and not to the file.
         int firstRowLine = row.nextLine() + (cut == null ? 0 : 1);
         rowsStart = body.from(firstRowLine).text().from();
@@ -232,9 +240,10 @@ public final class HeaderSearch {
         }
         TopRow row = new TopRow(CsvExport.line(names, separator), top.line(), 0, "", names.size());
         Sample sample = new Sample(row, row.cells(separator), below, separator);
-        ReportLines report = new ReportLines(row, names, "", hasHint, layout.skipReportLines());
+        LinesAbove above = new LinesAbove(file, top.line(), syntax, separator);
+        ReportLines report =
+                new ReportLines(row, names, "", above.likeRows(names.size()), hasHint, layout.skipReportLines());
         rowsStart = top.text().from();
-        SkippedLines above = new LinesAbove(file, top.line(), syntax, separator).skipped(part);
         return new Header(
                 names,
                 names.size(),
@@ -246,7 +255,7 @@ public final class HeaderSearch {
                 padding(sample),
                 null,
                 part,
-                above,
+                above.skipped(part),
                 null);
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.core.Problem;
 import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Schema;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -12,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The lines of a file from its first up to its header, as they were written. */
 final class LinesAbove {
+    static final int MOST_TITLE_BYTES = 64 << 10;
+    private static final int MOST_TITLES = 10;
+
     private static final Pattern HINT = Pattern.compile(ReportLines.HINT_LINE);
     /** As Zeek and IIS write it before the names. */
     private static final Pattern LABEL = Pattern.compile("(?i)^(fields|columns|format)(:\\s*|\t)");
 
     private final String text;
+    private final Syntax syntax;
     private final String mark;
     private final byte separator;
 
@@ -24,6 +29,7 @@ final class LinesAbove {
         Slice all = file.text();
         this.text =
                 new String(all.array(), all.from(), file.from(headerLine).text().from() - all.from(), UTF_8);
+        this.syntax = syntax;
         this.mark = syntax.comment();
         this.separator = separator;
     }
@@ -40,6 +46,34 @@ final class LinesAbove {
             }
         }
         return tally.take();
+    }
+
+    /** The last few that would pass for rows of so many cells, as they would be read there. */
+    List<String> likeRows(int cells) {
+        List<String> titles = new ArrayList<>();
+        int bytes = 0;
+        for (String line : text.lines().toList().reversed()) {
+            TopRow row = isComment(line) || isBlank(line) || HINT.matcher(line).matches() ? null : asRow(line);
+            if (row == null || row.cells(separator).size() < cells || ReportLines.isFooter(row.text())) {
+                continue;
+            }
+            bytes += row.text().length();
+            if (titles.size() == MOST_TITLES || bytes > MOST_TITLE_BYTES) {
+                break;
+            }
+            titles.add(row.content());
+        }
+        return titles;
+    }
+
+    private @Nullable TopRow asRow(String line) {
+        try {
+            Top alone = new Top(Slice.of((line + "\n").getBytes(UTF_8)), 1, true);
+            List<TopRow> rows = alone.sample(syntax, Character.toString(separator), false);
+            return rows == null || rows.isEmpty() ? null : rows.getFirst();
+        } catch (CsvFault _) {
+            return null;
+        }
     }
 
     /**

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Preamble {
     private static final Pattern COMMENT = Pattern.compile("#|(//|--|[;!%])(?=\\s|$)|;(?=;++ )");
     private static final int TITLE_ROWS = 10;
+    private static final int LONGEST_TITLE_ROWS = 100;
     private static final int CLOSING_ROWS = 2;
 
     private Preamble() {}
@@ -78,10 +79,23 @@ final class Preamble {
                 && !standsAboveValues(rows, 1);
     }
 
-    /** The header's place among the rows, which is past a title only if that is plain. */
-    static int findHeader(List<TopRow> sample, boolean separatorKnown) {
-        int wide = (int) sample.stream().takeWhile(row -> row.filled() == 1).count();
-        if (wide == 0 || wide == sample.size()) {
+    /** Only the rows below a long title tell it from the start of a list. */
+    static int rowsToJudge(List<TopRow> sample) {
+        return narrowRows(sample) > TITLE_ROWS ? LONGEST_TITLE_ROWS + Top.SAMPLE_ROWS : Top.SAMPLE_ROWS;
+    }
+
+    private static int narrowRows(List<TopRow> rows) {
+        return (int) rows.stream().takeWhile(row -> row.filled() == 1).count();
+    }
+
+    /**
+     * The header's place among the rows, which is past a title only if that is plain.
+     *
+     * @param seenWhole whether the file has no more rows
+     */
+    static int findHeader(List<TopRow> sample, boolean seenWhole, boolean separatorKnown) {
+        int wide = narrowRows(sample);
+        if (wide == 0 || wide == sample.size() || wide > LONGEST_TITLE_ROWS) {
             return 0;
         }
         if (!followsBlank(sample, wide)
@@ -99,7 +113,6 @@ final class Preamble {
             }
             throw doubtfulTitle(rows, wide);
         }
-        boolean seenWhole = sample.size() < Top.SAMPLE_ROWS;
         // The last few rows of a sample say nothing about the many that follow.
         int fewestBelow = seenWhole || wide <= TITLE_ROWS ? 1 : TITLE_ROWS;
         for (int at = wide; at < rows.size(); at++) {
@@ -119,20 +132,9 @@ final class Preamble {
      * follow a blank row, or have only a title and a few closing lines around them, and tabs or lines of prose.
      */
     private static void refuseReportOfFewRows(List<TopRow> rows) {
-        boolean prose = rows.stream()
-                .anyMatch(row -> row.filled() == 1 && row.content().strip().contains(" "));
+        boolean prose = rows.stream().anyMatch(Preamble::isProse);
         List<Integer> headers = IntStream.range(1, rows.size())
-                .filter(at -> rows.get(at).filled() > 1)
-                .filter(at -> followsBlank(rows, at)
-                        ? filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)
-                        : at <= TITLE_ROWS
-                                && rows.stream()
-                                                .skip(at)
-                                                .filter(row -> row.filled() == 1)
-                                                .count()
-                                        <= CLOSING_ROWS
-                                && (prose || rows.get(at).separator() == '\t')
-                                && rows.get(at).cells().stream().allMatch(Preamble::mayNameColumn))
+                .filter(at -> rows.get(at).filled() > 1 && mayHeadFewRows(rows, at, prose))
                 .boxed()
                 .toList();
         if (!headers.isEmpty()) {
@@ -143,6 +145,22 @@ final class Preamble {
                             .findFirst()
                             .orElse(headers.getFirst()));
         }
+    }
+
+    private static boolean mayHeadFewRows(List<TopRow> rows, int at, boolean prose) {
+        TopRow row = rows.get(at);
+        long closing = rows.stream().skip(at).filter(next -> next.filled() == 1).count();
+        boolean hasNames = filledCells(row).allMatch(Preamble::mayNameColumn);
+        if (followsBlank(rows, at)) {
+            // Several single words on both sides are a list.
+            return hasNames && (prose || at == 1 || closing < CLOSING_ROWS || row.separator() == '\t');
+        }
+        if (at > TITLE_ROWS || closing > CLOSING_ROWS) {
+            return false;
+        }
+        return at == 1
+                ? hasNames
+                : (prose || row.separator() == '\t') && row.cells().stream().allMatch(Preamble::mayNameColumn);
     }
 
     private static CsvFault doubtfulTitle(List<TopRow> rows, int header) {
@@ -194,15 +212,22 @@ final class Preamble {
             return;
         }
         TopRow candidate = rows.get(gap);
-        boolean onlyWords = rows.getFirst().filled() > 1
-                && candidate.cells().stream()
-                        .allMatch(cell -> cell.looksLikeName() && !cell.text().matches("(?s).*\\d.*"));
+        boolean onlyWords = candidate.cells().stream()
+                        .allMatch(cell -> cell.looksLikeName() && !cell.text().matches("(?s).*\\d.*"))
+                && (rows.getFirst().filled() > 1
+                        || candidate.content().chars().noneMatch(next -> Separators.USUAL.indexOf(next) >= 0));
+        boolean proseAboveWord = onlyWords
+                && top.size() == 1
+                && !isProse(candidate)
+                && rows.stream().limit(gap).allMatch(Preamble::isProse);
         boolean longTitle = rows.size() > gap + 2
                 && rows.stream()
                         .limit(gap)
                         .allMatch(row -> row.cells().size() == top.size()
                                 && row.cells().getFirst().kind() == null);
-        if (gap == 1 ? onlyWords || standsAboveValues(rows, gap) : longTitle && standsAboveValues(rows, gap)) {
+        if (gap == 1
+                ? onlyWords || standsAboveValues(rows, gap)
+                : proseAboveWord || (longTitle && standsAboveValues(rows, gap))) {
             throw candidate.fault("this row, below a blank one, looks like the header. If what is above it is a title,"
                     + " pass skip_lines=" + (candidate.line() - 1) + ". If line "
                     + rows.getFirst().line()
@@ -241,6 +266,10 @@ final class Preamble {
                         .anyMatch(column -> below.stream()
                                 .allMatch(row ->
                                         column < row.size() && row.get(column).kind() != null));
+    }
+
+    private static boolean isProse(TopRow row) {
+        return row.filled() == 1 && row.content().strip().contains(" ");
     }
 
     private static boolean followsBlank(List<TopRow> rows, int index) {

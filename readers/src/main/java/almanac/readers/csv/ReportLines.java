@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Problem;
+import almanac.engine.port.SkippedLines;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class ReportLines {
     static final String CURE =
             " To leave out such lines, pass report_lines=skip. If it is a row, pass report_lines=keep.";
+
+    private static final String TITLES =
+            " A later title that differs from the first would become a row, so remove it, or send"
+                    + " each file as a part.";
 
     /** What Windows PowerShell writes above a header. */
     static final String TYPE_LINE = "#TYPE [\\w.+`]+";
@@ -43,7 +49,12 @@ final class ReportLines {
 
     private final byte[] header;
     private final byte[] underline;
+    /** The lines above the header that would pass for rows. */
+    private final byte[][] titles;
+
     private final String headerEnd;
+    /** Otherwise the client gave the names. */
+    private final boolean isInFile;
     /** The header's names could be a row's values, and their quotes prove nothing. */
     private final boolean headerInDoubt;
     /** An export sets such a row apart from its header by ending it with CRLF. */
@@ -53,29 +64,45 @@ final class ReportLines {
     /** The file began with a {@code sep=} line, so a shard of it may too. */
     private final boolean hasHint;
 
-    private final boolean skipsHints;
+    private final boolean isToldToSkip;
     private final boolean keeps;
-    private final long headerStart;
-    private final long headerMask;
+    /** The first eight bytes of the header and of each title, and which of them count. */
+    private final long[] starts;
+
+    private final long[] masks;
 
     /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
-    ReportLines(TopRow header, List<String> names, String underline, boolean hasHint, @Nullable Boolean skip) {
+    ReportLines(
+            TopRow header,
+            List<String> names,
+            String underline,
+            List<String> titles,
+            boolean hasHint,
+            @Nullable Boolean skip) {
         this.hasHint = hasHint;
+        isInFile = header.lines() > 0;
         this.header = header.content().getBytes(UTF_8);
         headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
         this.underline = underline.getBytes(UTF_8);
         keeps = Boolean.FALSE.equals(skip);
-        skipsHints = Boolean.TRUE.equals(skip);
+        isToldToSkip = Boolean.TRUE.equals(skip);
         skips = skip != null ? skip : names.size() > 1;
+        this.titles = titles.stream().map(title -> title.getBytes(UTF_8)).toArray(byte[][]::new);
         headerInDoubt = skip == null && CsvExport.quotesAll(names);
         likeExport = headerInDoubt
                 && headerEnd.equals("\n")
                 && Arrays.equals(this.header, CsvExport.line(names, (byte) ',').array());
-        headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
+        List<byte[]> lines =
+                Stream.concat(Stream.of(this.header), Stream.of(this.titles)).toList();
+        starts = lines.stream()
+                .mapToLong(line -> Words.get(Arrays.copyOf(line, Long.BYTES), 0))
+                .toArray();
         // With an underline, every row is looked at.
-        headerMask = !underline.isEmpty()
-                ? 0
-                : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
+        masks = lines.stream()
+                .mapToLong(line -> !underline.isEmpty()
+                        ? 0
+                        : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, line.length))))
+                .toArray();
     }
 
     /** Whether the row just below the header underlines it. Throws if that is in doubt. */
@@ -133,7 +160,11 @@ final class ReportLines {
     }
 
     /** A {@code sep=} line, the note, the header and its underline, or else a blank line, so that the next row is not taken for one. */
-    String top(byte separator, CutNote note) {
+    String top(byte separator, long firstRowLine, SkippedLines leftOut) {
+        CutNote note = new CutNote(
+                firstRowLine,
+                leftOut,
+                Stream.of(titles).map(title -> new String(title, UTF_8)).toList());
         String hint = (hasHint ? "sep=" : ADDED_HINT) + (char) separator + "\n";
         return hint + note.line() + "\n" + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
     }
@@ -143,9 +174,18 @@ final class ReportLines {
         return skips;
     }
 
-    /** Whether the header or its underline, where it comes again, is left out, rather than refused. */
-    boolean skipsRepeats() {
-        return skips && !headerInDoubt;
+    /**
+     * Why a line of the file's top that comes again is refused, or null if it is left out. Where a title would pass for a row,
+     * nothing says that the next file's is the same.
+     */
+    @Nullable
+    String doubtOfRepeat(boolean isTitle) {
+        boolean mayFollowTitle = titles.length > 0 && isInFile;
+        if (isToldToSkip || (skips && !headerInDoubt && !isTitle && !mayFollowTitle)) {
+            return null;
+        }
+        return "the row repeats " + (isTitle ? "a line above the first row" : "the header")
+                + ", as in files that were joined." + (titles.length == 0 ? "" : TITLES) + CURE;
     }
 
     /** Whether the record starts with a byte-order mark that can't be taken for its text. */
@@ -164,12 +204,31 @@ final class ReportLines {
     /** Rules out most rows by their first eight bytes. */
     boolean mayStartAt(byte[] text, int at) {
         long start = Words.get(text, at);
-        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || startsLikeHint(start);
+        return startsLikeTop(start, -1L) || (byte) start == MARK_START || startsLikeHint(start);
     }
 
     /** Whether {@link #mayStartAt} can hold of a line with that first byte. */
     boolean mayStartWith(byte first) {
-        return (byte) ((first ^ headerStart) & headerMask) == 0 || first == MARK_START || (first | 0x20) == 's';
+        return startsLikeTop(first, 0xff) || first == MARK_START || (first | 0x20) == 's';
+    }
+
+    private boolean startsLikeTop(long start, long known) {
+        for (int line = 0; line < starts.length; line++) {
+            if (((start ^ starts[line]) & masks[line] & known) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the record at {@code at} is a line from above the header again. */
+    boolean isTitleAt(byte[] text, int at, int end) {
+        for (byte[] title : titles) {
+            if (!keeps && isLine(text, afterMark(text, at, end), end, title)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether the record at {@code at} is the header again. */
@@ -194,7 +253,7 @@ final class ReportLines {
         }
         boolean found =
                 HINT.matcher(new Slice(text, from, to).latin1()).matches() && text[from + "sep=".length()] == separator;
-        if (found && !skipsHints) {
+        if (found && !isToldToSkip) {
             throw new CsvFault(line, "the row names the separator, as in files that were joined." + CURE);
         }
         return found;

@@ -105,14 +105,16 @@ public final class RowReader implements RowSource {
             int at = scanner.position();
             boolean isHint = report.skipsHintAt(text, at, length, header.separator(), scanner.lines());
             boolean isHeader = !isHint && report.isHeaderAt(text, at, length);
-            if (!isHint && !isHeader && !report.isUnderlineAt(text, at, length)) {
+            boolean isTitle = !isHint && !isHeader && report.isTitleAt(text, at, length);
+            if (!isHint && !isHeader && !isTitle && !report.isUnderlineAt(text, at, length)) {
                 break;
             }
             // Behind a mark, a quote would not open its cell.
             scanner.skip(0, ReportLines.afterMark(text, at, length));
             scanner.next();
-            if (!isHint && !report.skipsRepeats()) {
-                throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
+            String doubt = isHint ? null : report.doubtOfRepeat(isTitle);
+            if (doubt != null) {
+                throw scanner.fault(doubt);
             }
             noteSkipped(isHeader ? SkippedLines.Reason.REPEATED_HEADER : SkippedLines.Reason.REPORT);
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a row whose range is written in two columns. Its key alone is a valid one, but of a single address, so that lookups
- * of all the others would miss. One thread.
+ * of all the others would miss. Where one row can't tell, {@link RangeColumn} goes by several. One thread.
  */
 final class SplitRanges {
     private static final String ADDRESS = "(ip|v4|v6|addr|address|range|net|network|subnet){0,3}";
@@ -89,13 +89,26 @@ final class SplitRanges {
     }
 
     private String ofEnd(byte[] text, int column) {
-        return cell(text, key) + " and " + cell(text, column) + " look like a range's first and last address. Load such"
-                + " ranges with range_end=" + names.get(column) + "." + OTHERWISE;
+        return ofEnd(cell(text, key), cell(text, column), names.get(column));
     }
 
     private String ofPrefix(byte[] text, int column) {
-        return cell(text, key) + " and " + cell(text, column) + " look like a network and its length. Load such ranges"
-                + " with range_prefix=" + names.get(column) + "." + OTHERWISE;
+        return ofPrefix(cell(text, key), cell(text, column), names.get(column));
+    }
+
+    static String ofEnd(String first, String last, String column) {
+        return first + " and " + last + " look like a range's first and last address. Load such ranges with range_end="
+                + column + "." + OTHERWISE;
+    }
+
+    static String ofPrefix(String network, String length, String column) {
+        return network + " and " + length + " look like a network and its length. Load such ranges with range_prefix="
+                + column + "." + OTHERWISE;
+    }
+
+    static String ofCount(String first, String count) {
+        return first + " and " + count + " look like a range's first address and its number of addresses. Write each"
+                + " range's last address into the file, and name that column with range_end=." + OTHERWISE;
     }
 
     private int[] named(Pattern name) {

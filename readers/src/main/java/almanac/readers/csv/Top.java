@@ -26,10 +26,15 @@ record Top(Slice text, int line, boolean endsFile) {
     /** The first rows that aren't blank, as RFC 4180. Null if more text is needed and {@code mayWait}. */
     @Nullable
     List<TopRow> sample(Syntax syntax, String separators, boolean mayWait) {
+        return sample(syntax, separators, mayWait, SAMPLE_ROWS);
+    }
+
+    @Nullable
+    List<TopRow> sample(Syntax syntax, String separators, boolean mayWait, int mostRows) {
         Slice rest = new Rewriter(syntax, separators, null).rewrite(text, endsFile);
         List<TopRow> rows = new ArrayList<>();
         int next = line;
-        while (rows.size() < SAMPLE_ROWS) {
+        while (rows.size() < mostRows) {
             TopRow row = TopRow.read(rest, next, separators, endsFile);
             if (row == null) {
                 return mayWait ? null : rows;

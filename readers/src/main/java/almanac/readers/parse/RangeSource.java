@@ -6,7 +6,6 @@ import almanac.format.bytes.Encoder;
 import almanac.format.cells.Schema;
 import almanac.format.codec.Chunk;
 import almanac.format.keyed.Records;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,35 +16,15 @@ import java.util.function.Supplier;
  * kept as they were written, and a chunk of {@link RangeRows} is made only when it is asked for.
  */
 record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, Executor lane, TextMemory memory)
-        implements RowParser.Source {
+        implements WrappedSource {
     static boolean isNeededFor(CsvLayout layout) {
         return layout.statesRanges() && !CsvLayout.NO_RANGE_END.equals(layout.rangeEnd());
-    }
-
-    @Override
-    public List<String> header() {
-        return file.header();
-    }
-
-    @Override
-    public List<String> headerFor(Supplier<List<String>> tableColumns) {
-        return file.headerFor(tableColumns);
     }
 
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
         RangeRows rows = new RangeRows(schema, dialect, part, memory.chunkBytes());
         return new Expanding<>(file.read(rows.asWritten(), Keeping::new), rows, handlers, lane);
-    }
-
-    @Override
-    public CompletableFuture<String> skip() {
-        return file.skip();
-    }
-
-    @Override
-    public void close() {
-        file.close();
     }
 
     private record Expanding<T>(

@@ -19,6 +19,7 @@ import almanac.readers.csv.HeaderSearch;
 import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
 import almanac.readers.parse.Uploads.Table;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -411,6 +412,9 @@ class CsvLayoutsTest {
                 arguments("Prices\n\n2024,2025\n1,2\nEnd\n", 2),
                 arguments("Prices\n".repeat(12) + "sku,price\n" + "a,1\n".repeat(40), 12),
                 arguments("Prices\n".repeat(21) + "sku,price\n" + "a,1\n".repeat(40), 21),
+                arguments("Prices\n".repeat(30) + "sku,price\n" + "a,1\n".repeat(40), 30),
+                arguments("Prices\n".repeat(100) + "sku,price\n" + "a,1\n".repeat(400), 100),
+                arguments("Prices\n".repeat(50) + "sku,price\n" + "a,1\n".repeat(3), 50),
                 arguments("Prices\n".repeat(31) + "\nsku,price\n" + "a,1\n".repeat(40), 32));
     }
 
@@ -427,7 +431,7 @@ class CsvLayoutsTest {
     void listWhoseValuesHoldASeparatorNowAndThenIsOneColumn() {
         assertReads("name\na\n\nb\nc;d\ne\n", "", "name/a/b/c;d/e");
         assertReads("user agent\ncurl\n\nOpera (X11; Linux)\nwget\n", "", "user agent/Opera (X11; Linux)/curl/wget");
-        assertReads("name\na\n\nb;c\nd\ne\n", "skip_lines=0", "name/a/b;c/d/e");
+        assertReads("name\na\n\nb;c\nd\ne\n", "", "name/a/b;c/d/e");
         String rest = IntStream.range(0, 40).mapToObj(row -> "n" + row + "\n").collect(Collectors.joining());
         assertThat(read(("full name\na\tz\n\nb;c\n" + rest).getBytes(UTF_8), "", 9)
                         .rows())
@@ -455,16 +459,65 @@ class CsvLayoutsTest {
                 "Prices\n".repeat(30) + "sku;price\n" + "a;1\n".repeat(40),
                 "Prices\nsku;price\nEnd\n",
                 "Price list\nsku | price\nEnd of report\n",
-                "Staff\n\nname\nalice\nbob\n");
+                "Staff\n\nname\nalice\nbob\n",
+                "Staff list\nAs of March\n\nname\nalice\nbob\n");
     }
 
     @ParameterizedTest
     @MethodSource("reportsThatLookLikeLists")
-    void reportThatLooksLikeAListIsReadAsOneAndLosesNoLine(String file) {
+    void titleOfAReportThatLooksLikeAListIsInDoubt(String file) {
+        assertThat(refusal(() -> read(file.getBytes(UTF_8), "", 9))).hasMessageContaining("skip_lines=");
+
         List<String> lines = file.lines().filter(line -> !line.isEmpty()).toList();
-        Table table = read(file.getBytes(UTF_8), "report_lines=keep", 9);
+        Table table = read(file.getBytes(UTF_8), "skip_lines=0&report_lines=keep", 9);
         assertThat(table.columns()).containsExactly(lines.getFirst());
         assertThat(table.rows().keySet()).hasSameElementsAs(lines.subList(1, lines.size()));
+    }
+
+    /** Each is also an ordinary file: one with a header, joined shards, and a report. */
+    @ParameterizedTest
+    @KnownBug("rows-that-look-like-a-header, files-known-15")
+    @ValueSource(strings = {"alice\nbob\ncarol\n", "k,v\ncat,cats\ndog,dogs\nk,v\n", "cc,os\n--,--\nde,bsd\nfr,aix\n"})
+    void fileOfThreeRowsKeepsThemAll(String file) {
+        assertThat(read(file.getBytes(UTF_8), "", 1000).rows()).hasSize(3);
+    }
+
+    /** Each is also an ordinary file: one with a row of that key, and a list with a header. */
+    @ParameterizedTest
+    @KnownBug("report-lines-that-look-like-rows")
+    @ValueSource(strings = {"k,v\na,1\nb,2\nTotal,3\n", "Staff\nname\nalice\nbob\n"})
+    void reportOfTwoRowsHasNoOthers(String file) {
+        assertThat(read(file.getBytes(UTF_8), "", 1000).rows()).hasSize(2);
+    }
+
+    static Stream<Arguments> titledTops() {
+        return Stream.of(
+                arguments("Price list,\n,\nk,v\n", ""),
+                arguments("\uFEFFPrices,March\r\nBy,me\r\nk,v\r\n", "skip_lines=2"),
+                arguments("Prices, March\nk, v\n", "skip_lines=1&trim=true"),
+                arguments("key,value\n", "skip_lines=1&columns=k,v"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("titledTops")
+    void titleOfTheTablesWidthThatComesAgainIsNeverStoredUnasked(String top, String options) {
+        String joined = top + "a,1\n" + top + "b,2\n";
+        assertThat(refusal(() -> read(joined.getBytes(UTF_8), options, 9)))
+                .hasMessageContainingAll("joined", "report_lines=skip", "report_lines=keep");
+        assertReads(joined, options + "&report_lines=skip", "k¦v/a¦1/b¦2");
+        assertReads(top + "a,1\n", options, "k¦v/a¦1");
+    }
+
+    @Test
+    void headerThatComesAgainIsInDoubtIfAnotherTitleWouldPassForARow() {
+        String top = "Prices of March,\n,\nk,v\na,1\n";
+        String differing = top + "Prices of April,\n,\nk,v\nb,2\n";
+        String alike = top + top.replace("a,1", "b,2");
+        assertThat(refusal(() -> read(differing.getBytes(UTF_8), "", 9))).hasMessageContaining("title");
+        assertThat(refusal(() -> read(asPart(differing).getBytes(UTF_8), "skip_lines=2", 9)))
+                .hasMessageContaining("title");
+        assertReads(asPart(alike), "skip_lines=2&report_lines=skip", "k¦v/a¦1/b¦2");
+        assertReads("Prices of March\n\nk,v\na,1\nk,v\nb,2\n", "", "k¦v/a¦1/b¦2");
     }
 
     @Test

@@ -12,6 +12,9 @@ import java.math.BigInteger;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,11 @@ class RangeFilesTest {
             a,b              | 1.0.1.0,1.0.3.255            | range_end=b         | 1.0.1.0/24 1.0.2.0/23
             a,b              | 2001:db8::,2001:DB8::2:FFFF  | range_end=b         | 2001:db8::/111 2001:db8::2:0/112
             first,cc,Last IP | 0.0.0.0,ZZ,255.255.255.255   | range_end=Last IP   | 0.0.0.0/0
+            pool_start,pool_end | 10.4.0.8,10.4.0.16        | range_end=pool_end  | 10.4.0.8/29 10.4.0.16/32
+            first,site,finish | 10.4.0.0,AA,10.4.0.255      | range_end=finish    | 10.4.0.0/24
+            von,bis          | fd00::10,fd00::1f            | range_end=bis       | fd00::10/124
+            a,site,b         | 10.0.0.0,AA,255.255.240.0    | range_prefix=b      | 10.0.0.0/20
+            a,b              | 10.0.0.64,26                 | range_prefix=b      | 10.0.0.64/26
             ip_from,ip_to    | 16777216,16777471            | range_end=ip_to     | 1.0.0.0/24
             ip_from,ip_to    | 281470698520576,281470698520831 | range_end=ip_to  | 1.0.0.0/24
             range,cc         | 10.0.0.0 - 10.0.2.255,ZZ     | range_end=range     | 10.0.0.0/23 10.0.2.0/24
@@ -80,11 +88,64 @@ class RangeFilesTest {
     }
 
     @Test
+    void firstAddressesWithTheirCountsAreRefused() {
+        String file = "start,cc,value\n1.0.1.0,CN,256\n1.0.2.0,CN,768\n1.0.9.8,JP,8\n";
+        assertThat(refusal(() -> read(file, "")))
+                .hasMessageContainingAll("Line 2", "number of addresses", "range_end=none");
+        assertThat(read(file, "range_end=none")).hasSize(3);
+    }
+
+    @Test
+    void rangeInsideAnotherIsFoundToo() {
+        assertThat(refusal(() -> read("a,b\n10.4.0.10,10.4.0.200\n10.4.0.20,10.4.0.30\n", "")))
+                .hasMessageContaining("range_end=b");
+    }
+
+    @Test
+    void rangesAreFoundBelowManySingleAddresses() {
+        String singles = rows(50_000, host -> address(11, host) + "," + address(11, host));
+        String ranges = rows(3, site -> "10.4." + site + ".10,10.4." + site + ".200");
+        assertThat(refusal(() -> read("a,b\n" + singles + ranges, "")))
+                .hasMessageContainingAll("Line 50002", "range_end=b");
+    }
+
+    @Test
+    void hostsWithOtherAddressesAndNumbersAreNoRanges() {
+        Random random = new Random(1);
+        List<IntFunction<String>> columns = List.of(
+                host -> address(10, host | 254),
+                host -> address(10, host + 256),
+                host -> address(203, host),
+                _ -> address(10, random.nextInt(600)),
+                host -> host % 2 == 0 ? "255.255.255.0" : "255.255.0.0",
+                _ -> "24",
+                _ -> "8080",
+                _ -> Integer.toString(4 << random.nextInt(4)));
+        for (IntFunction<String> column : columns) {
+            for (int hosts : new int[] {3, 240}) {
+                String file = "ip,other\n" + rows(hosts, row -> address(10, row + 5) + "," + column.apply(row + 5));
+                assertThat(read(file, "")).hasSize(hosts);
+            }
+        }
+    }
+
+    private static String rows(int count, IntFunction<String> row) {
+        return IntStream.range(0, count).mapToObj(row).collect(Collectors.joining("\n", "", "\n"));
+    }
+
+    private static String address(int network, int host) {
+        return network + "." + (host >> 16) + "." + (host >> 8 & 255) + "." + (host & 255);
+    }
+
+    @Test
     void otherFormatsHaveRangesToo() {
         String file = "{\"start\": 167772160, \"end\": 167772415}\n";
         Encoding json = new Encoding(Encoding.Compression.NONE, null, FileFormat.JSONL);
         assertThat(refusal(() -> read(file, Uploads.dialect(FileFormat.JSONL, null))))
                 .hasMessageContaining("range_end=end");
+        String unnamed = "{\"a\": \"10.4.0.10\", \"b\": \"10.4.0.200\"}\n";
+        assertThat(refusal(() -> read(unnamed, Uploads.dialect(FileFormat.JSONL, null))))
+                .hasMessageContaining("range_end=b");
         assertThat(read(
                         file,
                         new RowParser.Dialect(

@@ -99,7 +99,8 @@ class ZstdStreamTest {
     @Test
     void aBombIsUnzippedNoFurtherAheadThanThereIsRoomFor() throws IOException {
         ByteArrayOutputStream bomb = new ByteArrayOutputStream();
-        byte[] zeros = new byte[Batch.MOST_BLOCKS * Block.MOST_BYTES];
+        // The bound is stated here, so that the test fails if the code's batches grow.
+        byte[] zeros = new byte[768 << 10];
         try (ZstdOutputStream out = new ZstdOutputStream(bomb, 1)) {
             for (int seed = 0; seed < 100; seed++) {
                 byte[] noise = new byte[5000];
@@ -112,7 +113,7 @@ class ZstdStreamTest {
         try (ZstdStream stream = new ZstdStream(inline)) {
             stream.feed(bomb.toByteArray());
 
-            assertThat(stream.poll()).hasSameSizeAs(zeros);
+            assertThat(stream.poll()).hasSize(768 << 10);
             assertThat(tasks).isEqualTo(2 * 4);
             assertThat(stream.hasRoom()).isFalse();
         }
