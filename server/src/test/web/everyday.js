@@ -339,6 +339,18 @@ export function everyday() {
     await see(/must be one of/);
   });
 
+  it("saves a list of allowed values that differs from the last only in where its values end", async () => {
+    await openTable();
+    await cluster.call("PATCH", table, { rules: { tier: { one_of: ["red, blue"] } } });
+    await tab("Settings");
+    await see(/One of .?red, blue/);
+    await button("Change the rule for tier").click();
+    await page.getByLabel("Allowed values").fill("red\nblue");
+    await button("Save the rule").click();
+    await see("Rule saved");
+    assert.deepEqual((await cluster.call("GET", table)).rules.tier.one_of, ["red", "blue"]);
+  });
+
   it("adds a column, whose cells start empty", async () => {
     await openTable();
     await tab("Settings");

@@ -146,6 +146,24 @@ export function returnedExports() {
     });
   }
 
+  it("saves an export that removes more rows than the table allows, once its user has said that it is whole", async () => {
+    await openTable();
+    await cluster.call("PATCH", table, { max_removed_percent: 10 });
+    await dropChanged(HOSTS.replace("web-2,core,silver\n", ""));
+    await button("The file is whole").click();
+    await commit().click();
+    await see("0 added, 0 changed, 1 removed.");
+  });
+
+  it("saves no edit of a cell with its own apostrophe when it removes the export's", async () => {
+    await openTable("id,note\n1,run with '-f' set\n2,+44 20\n");
+    await dropChanged((await exported()).text.replace("+44 20", "+44 30"));
+    await button("Remove the apostrophes").click();
+    await commit().click();
+    await see("0 added, 1 changed, 0 removed.");
+    assert.deepEqual(await storedRows(), ["1,run with '-f' set", "2,+44 30"]);
+  });
+
   it("blames nobody for a conflict with the user's own first round", async () => {
     await openTable();
     await dropChanged(HOSTS.replace("gold", "typo"));

@@ -66,6 +66,16 @@ export function finding() {
     });
   }
 
+  it("finds a text in a small table in any case, as the server would", async () => {
+    await openTable("id,name\n1,ΚΩΣΤΑΣ\n2,Straße\n3,sıcak\n");
+    for (const [text, found] of Object.entries({ ΚΩΣ: "ΚΩΣΤΑΣ", STRASSE: "Straße", Sı: "sıcak" })) {
+      await find("sicak");
+      await see("No row holds");
+      await find(text);
+      await cell(found).waitFor();
+    }
+  });
+
   it("shows a key's row at once, and the other rows that hold it when asked", async () => {
     await openTable(`${numberedRows(1500)}other,see k1234\n`);
     await find("k1234");

@@ -10,6 +10,10 @@ const MOST_FOLLOWED_CHANGES = 1000;
 /** A pasted value often has stray spaces. Whatever holds it with them holds it without. */
 const sought = (/** @type {string} */ query) => query.trim() || query;
 
+/** As the server folds case: ß is ss, every sigma is alike, and a dotless ı stays apart. */
+const folded = (/** @type {string} */ text) =>
+  text.replace(/[^ı]+/g, (part) => part.toLowerCase().toUpperCase().toLowerCase()).replaceAll("ς", "σ");
+
 /**
  * @typedef {object} Search
  * @property {string[]} keys of the rows that held the text
@@ -24,8 +28,8 @@ const sought = (/** @type {string} */ query) => query.trim() || query;
  * @param {string} query
  */
 export function holds(row, query) {
-  const text = sought(query).toLowerCase();
-  return Object.values(row).some((cell) => cell.toLowerCase().includes(text));
+  const text = folded(sought(query));
+  return Object.values(row).some((cell) => folded(cell).includes(text));
 }
 
 /**

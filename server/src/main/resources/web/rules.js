@@ -33,12 +33,15 @@ function inWords({ required, type, min, max, one_of, max_length }) {
     type && TYPES[type],
     min !== undefined && `At least ${min}`,
     max !== undefined && `At most ${max}`,
-    one_of && `One of ${one_of.join(", ")}`,
+    one_of && `One of ${one_of.map((value) => (value.includes(",") ? `“${value}”` : value)).join(", ")}`,
     max_length !== undefined && `Up to ${max_length} characters`,
   ]
     .filter(Boolean)
     .join(". ");
 }
+
+/** Its words would not tell one value with a comma from two. */
+const exactly = (/** @type {Rule} */ rule) => JSON.stringify([inWords(rule), rule.one_of]);
 
 /**
  * @param {Table} table
@@ -130,8 +133,8 @@ async function save(table, column, seen, rule) {
     const { description } = table;
     if (table.failure || !description) throw table.failure ?? new Error("The table has been dropped.");
     const present = ruleOf(description, column);
-    if (inWords(present) === inWords(rule)) return;
-    if (inWords(present) !== inWords(seen)) {
+    if (exactly(present) === exactly(rule)) return;
+    if (exactly(present) !== exactly(seen)) {
       throw new Error(
         `Someone has changed this rule to “${inWords(present) || "anything"}”. Cancel, and open it again.`,
       );

@@ -17,7 +17,13 @@ public final class Selection {
 
     /** Only rows whose cell is exactly that. */
     public Selection where(String column, String value) {
-        return with("where", column + ":" + value);
+        boolean isPlain = column.indexOf(':') < 0 && value.indexOf(':') < 0 && !column.startsWith("\"");
+        return where((isPlain ? column : '"' + column.replace("\"", "\"\"") + '"') + ":" + value);
+    }
+
+    /** The same as one text, {@code column:value}. If several columns fit, it is the one with the longest name. */
+    public Selection where(String condition) {
+        return with("where", condition);
     }
 
     /** Only rows with that text in any cell, in any case. Give it once. */

@@ -168,11 +168,10 @@ public final class ExportCommand extends TableCommand {
     private Selection selection() {
         Selection selection = Selection.ALL.withColumns(columns);
         for (String where : wheres) {
-            String[] sides = where.split(":", 2);
-            if (sides.length < 2) {
+            if (!where.contains(":")) {
                 throw new Failure(Exit.USAGE, "--where takes COLUMN:VALUE");
             }
-            selection = selection.where(sides[0], sides[1]);
+            selection = selection.where(where);
         }
         selection = contained == null ? selection : selection.containing(contained);
         return version == null ? selection : selection.atVersion(version);

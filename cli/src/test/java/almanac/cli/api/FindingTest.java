@@ -2,6 +2,7 @@ package almanac.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.Installation;
 import almanac.client.Almanac;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,24 @@ class FindingTest extends ApiContract {
                 http.get(table + path).fails(400, "unknown_column");
             }
             http.delete(table).ok();
+        }
+    }
+
+    @Test
+    void columnWhoseNameStartsWithAnothersCanBeSearched() {
+        replace("", "host,name,name:en\nw1,Wien,Vienna\nw2,en:Vienna,x\n").ok();
+        assertFinds("where=name:en:Vienna", "w1");
+        assertFinds("where=%22name%22:en:Vienna", "w2");
+        try (Almanac almanac = Almanac.connect(http.node().toString(), http.token())) {
+            Function<Selection, List<String>> hosts = selection -> almanac.table(tenantName, "prices")
+                    .rows(selection, Paging.first(9))
+                    .all()
+                    .map(row -> row.get("host"))
+                    .toList();
+            assertThat(hosts.apply(Selection.ALL.where("name:en", "Vienna"))).containsExactly("w1");
+            assertThat(hosts.apply(Selection.ALL.where("name", "en:Vienna"))).containsExactly("w2");
+            assertThatThrownBy(() -> hosts.apply(Selection.ALL.where("name:de", "Wien")))
+                    .hasMessageContaining("name:de");
         }
     }
 

@@ -4,8 +4,9 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.format.cells.RowFilter;
 import almanac.format.cells.Schema;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public record RowQuery(List<String> wheres, @Nullable String contains) {
     public static final RowQuery ALL = new RowQuery(List.of(), null);
 
     private static final int MAX_WHERES = 100;
+    private static final Pattern QUOTED_NAME = Pattern.compile("\"((?:[^\"]++|\"\")*+)\":");
 
     public RowQuery {
         if (wheres.size() > MAX_WHERES) {
@@ -35,23 +37,23 @@ public record RowQuery(List<String> wheres, @Nullable String contains) {
                         contains);
     }
 
-    /** Names and values may hold colons themselves, so the table's columns tell which one parts the two. */
+    /** Names and values may hold colons themselves. The longest name that fits is meant, unless quotes say where it ends. */
     private static RowFilter.Where parse(String given, Schema schema) {
-        List<RowFilter.Where> readings = new ArrayList<>();
+        Matcher quoted = QUOTED_NAME.matcher(given);
+        int named = quoted.lookingAt()
+                ? Schema.indexOf(schema.columns(), quoted.group(1).replace("\"\"", "\""))
+                : -1;
+        if (named >= 0) {
+            return new RowFilter.Where(named, given.substring(quoted.end()));
+        }
         int longest = schema.columns().stream().mapToInt(String::length).max().orElse(0);
-        for (int colon = given.indexOf(':');
-                colon >= 0 && colon <= 2 * longest;
-                colon = given.indexOf(':', colon + 1)) {
+        for (int colon = given.lastIndexOf(':', 2 * longest); colon >= 0; colon = given.lastIndexOf(':', colon - 1)) {
             int column = Schema.indexOf(schema.columns(), given.substring(0, colon));
             if (column >= 0) {
-                readings.add(new RowFilter.Where(column, given.substring(colon + 1)));
+                return new RowFilter.Where(column, given.substring(colon + 1));
             }
         }
-        if (readings.size() != 1) {
-            throw ErrorCode.UNKNOWN_COLUMN.because("where=" + Problem.quote(given)
-                    + " must be column:value, for exactly one of the table's columns, "
-                    + Problem.quote(schema.columns()) + ".");
-        }
-        return readings.getFirst();
+        throw ErrorCode.UNKNOWN_COLUMN.because("where=" + Problem.quote(given)
+                + " must be column:value, for one of the table's columns, " + Problem.quote(schema.columns()) + ".");
     }
 }

@@ -18,7 +18,7 @@ public final class RowFilter {
     private final Schema schema;
     private final int[] columns;
     private final byte[][] values;
-    private final @Nullable String folded;
+    private final @Nullable TextSearch folded;
     private final long[] spans;
     private final Encoder scratch = new Encoder();
 
@@ -29,7 +29,7 @@ public final class RowFilter {
         values = wheres.stream().map(where -> where.value().getBytes(UTF_8)).toArray(byte[][]::new);
         spans = new long[schema.columns().size()];
         byte[] text = contained == null ? null : contained.getBytes(UTF_8);
-        folded = text == null ? null : fold(text, Span.of(0, text.length));
+        folded = text == null ? null : new TextSearch(fold(text, Span.of(0, text.length)));
     }
 
     public boolean matches(byte[] key, byte[] cells) {
@@ -71,9 +71,9 @@ public final class RowFilter {
         return Arrays.equals(from, start, start + Span.length(span), values[where], 0, values[where].length);
     }
 
-    private boolean contains(byte[] keys, byte[] cells, String text) {
+    private boolean contains(byte[] keys, byte[] cells, TextSearch text) {
         for (int column = 0; column < spans.length; column++) {
-            if (fold(column == schema.keyIndex() ? keys : cells, spans[column]).contains(text)) {
+            if (text.isIn(fold(column == schema.keyIndex() ? keys : cells, spans[column]))) {
                 return true;
             }
         }
