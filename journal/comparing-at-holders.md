@@ -151,4 +151,4 @@ Two defaults bound the bad cases instead, for files of over 8 million rows of un
 - A shuffled file with hardly any change, or one that is in order only at first, still costs a holder a lookup for each row.
 - Nights in shards were not timed again at full size.
 - A repeated row leaves only its number, so its cells are those that its key had at some moment of the upload. Another row of that key is now set against the key's row in each file since the base, for 100 such keys.
-  A merge that changes the row from one of the two to the other still hides the `duplicate_key`. `DifferencesTest` has that as a known bug.
+  A merge that changed the row from one of the two to the other still hid the `duplicate_key`. That was [fixed later](bugs/duplicate-behind-a-merge.md).

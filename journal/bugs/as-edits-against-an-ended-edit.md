@@ -1,6 +1,6 @@
 # A file that is saved as edits conflicted with an edit that has ended
 
-Names: try28-1, try28-2
+Names: as-edits-against-an-ended-edit, try28-1, try28-2
 State: fixed
 
 ## Who found it
@@ -19,10 +19,12 @@ The file got 409 though no edit was held. In try28-1 a restore or an overwriting
 
 An edit that has ended counts only while its cell still has its value, so how it ended doesn't matter. A put that has ended keeps its row from being removed only while the row has all its values. A key that had no edit at the base, and whose later edits were cleared, counts as never edited.
 
+That left a deletion or a put that an overwriting file agreed with, which still counted as one that had settled. A later model fixed that too: a tenure notes up to which version its upload ended all edits.
+
 ## Cost
 
-A read of the base's edits for such keys. An edit that an overwriting file agreed with counts as one that settled, so it still conflicts with a file that reverses it.
+A read of the base's edits for such keys. One number in a base. A tenure that began before the upgrade lacks it, so there such an edit still conflicts.
 
 ## Test
 
-`HandEditsTest.editThatItsSecondUploadOverwroteIsNoConflict`, `putAndDeletionThatAnUploadOverwroteAreNoConflict` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared`.
+`HandEditsTest.editThatItsSecondUploadOverwroteIsNoConflict`, `putAndDeletionThatAnUploadOverwroteAreNoConflict`, `norAreThoseThatAnOverwritingUploadAgreedWith` and `rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared`.

@@ -1,7 +1,7 @@
-# An edit that only repeated an odd file ended in silence
+# An edit that only repeats an odd file ends
 
 Names: edit-that-repeats-an-odd-file, core1-1-first-save
-State: fixed
+State: open
 
 ## Who found it
 
@@ -39,11 +39,13 @@ the source really lowers for a morning would then stay low for good, where the r
 
 So the promise about odd files is the rule's own: it covers the edits that were saved before the odd file.
 
+A later model checked the argument, and it holds. The two cases have the same requests at the same times, and want different rows. A count is no fix, so the bug is open.
+
 ## Cost
 
 One more count in an upload's stored outcome, and one bit in a row of its report. An outcome that 0.2.0 saved reads as 0.
 
 ## Test
 
-`EarlierEditsTest.editThatFirstRepeatsAnOddFileIsCountedWhenTheUsualFileSettlesIt` replaces the expected failure that asked for the edit to stay.
-`RebaseRuleTest.heldPlaceChangesExactlyWhenItsRowIsCountedAsSettled` holds that for random histories, and `UploadsTest` and `CommandsTest` for the reply, the listing and the command line.
+`EarlierEditsTest.oddFileCostsNoEditThatFirstRepeatsItBetweenItsSendings` asks for the edit to stay, and is expected to fail. `editThatFirstRepeatsAnOddFileIsCountedWhenTheUsualFileSettlesIt` has the count.
+`RebaseRuleTest.heldPlaceChangesExactlyWhenItsRowIsCountedAsSettled` holds the count for random histories, and `UploadsTest` and `CommandsTest` for the reply, the listing and the command line.

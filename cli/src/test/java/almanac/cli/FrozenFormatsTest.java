@@ -6,6 +6,7 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.engine.catalog.Family;
 import almanac.engine.core.Role;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.net.PeerNetwork;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,10 +89,7 @@ class FrozenFormatsTest {
     @MethodSource("archives")
     void clusterStartsOnAnEarlierReleasesFolderAndReadsAllOfIt(Path archive) throws Exception {
         Transcript transcript = unpack(archive);
-        ClusterConfig frozen = ClusterFiles.read(almanac.home().resolve("cluster/cluster.json"));
-        ClusterConfig config =
-                new ClusterConfig(frozen.folder(), onFreePorts("ports").nodes(), frozen.settings());
-        config.write();
+        ClusterConfig config = movedToFreePorts();
         List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies")).stream()
                 .filter(file -> !file.endsWith("shelf") && !isOnlyStaged(file, transcript))
                 .toList();
@@ -120,6 +119,47 @@ class FrozenFormatsTest {
         replay(underTodaysRule(transcript.onward()), config, VARYING);
         clusters.getLast().down();
         assertKeepsEarlierReleasesOut(config.folder());
+    }
+
+    @Test
+    void repeatOfAFileFromBeforeTenuresNamesItsFirstSending() throws Exception {
+        Exchange first = unpack(ARCHIVES.resolve("0.2.0.zip")).past().stream()
+                .filter(exchange -> exchange.request().path().contains("/ports/replace"))
+                .findFirst()
+                .orElseThrow();
+        ClusterConfig config = started();
+
+        Exchange again = new Exchange.Request(
+                        "POST", first.request().path(), "", "", first.request().body())
+                .sendTo(config);
+
+        assertThat(again.reply().path("first")).isEqualTo(first.reply().path("upload"));
+    }
+
+    @Test
+    @KnownBug("old-upload-not-undoable")
+    void fileFromBeforeTenuresIsKeptUndoable() throws Exception {
+        unpack(ARCHIVES.resolve("0.2.0.zip"));
+
+        Exchange table = new Exchange.Request("GET", "/v1/tenants/acme/tables/noted", "", "", "").sendTo(started());
+
+        assertThat(table.reply().hasNonNull("undoable")).as("%s", table).isTrue();
+    }
+
+    private ClusterConfig started() throws Exception {
+        ClusterConfig config = movedToFreePorts();
+        clusters.add(LocalCluster.open(config.folder()));
+        clusters.getLast().up();
+        return config;
+    }
+
+    /** The unpacked cluster. */
+    private ClusterConfig movedToFreePorts() throws IOException {
+        ClusterConfig frozen = ClusterFiles.read(almanac.home().resolve("cluster/cluster.json"));
+        ClusterConfig config =
+                new ClusterConfig(frozen.folder(), onFreePorts("ports").nodes(), frozen.settings());
+        config.write();
+        return config;
     }
 
     /** They refuse a store's folder, and a pointer snapshot, of a format above their own. */

@@ -4,10 +4,12 @@ import almanac.reference.Incoming.Earlier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What an undo starts from, if merges and repeats have come after the upload that it takes back. */
@@ -17,7 +19,11 @@ public final class LateUndo {
      *
      * @param named by a merge. Null for a repeat
      */
-    public record Later(@Nullable Predicate<String> named, Map<String, Edited> before, Map<String, Edited> after) {
+    public record Later(
+            @Nullable Predicate<String> named,
+            Map<String, Edited> before,
+            Map<String, Edited> after,
+            Map<String, Set<String>> settled) {
         /** @param names the new name of each column that gets one */
         public Later renamed(Map<String, String> names) {
             UnaryOperator<Map<String, Edited>> rename = edits -> {
@@ -25,7 +31,10 @@ public final class LateUndo {
                 all.replaceAll((_, held) -> held.renamed(names));
                 return all;
             };
-            return names.isEmpty() ? this : new Later(named, rename.apply(before), rename.apply(after));
+            Map<String, Set<String>> places = new TreeMap<>(settled);
+            places.replaceAll((_, old) ->
+                    old.stream().map(name -> names.getOrDefault(name, name)).collect(Collectors.toSet()));
+            return new Later(named, rename.apply(before), rename.apply(after), places);
         }
     }
 
@@ -45,16 +54,29 @@ public final class LateUndo {
                 .anyMatch(upload -> upload.named() != null && upload.named().test(key));
         present = new TreeMap<>(now);
         returning = new TreeMap<>(earlier);
+        Predicate<String> namedSoFar = _ -> false;
         for (Later upload : uploads) {
+            Predicate<String> namedBefore = namedSoFar;
             upload.before()
                     .forEach((key, held) -> held.places().forEach((name, place) -> {
-                        if (!upload.after()
-                                .getOrDefault(key, Edited.not(null))
+                        Place was = earlier.getOrDefault(key, Edited.not(null))
                                 .places()
-                                .containsKey(name)) {
+                                .get(name);
+                        // Then only the undone upload, or a repeat of it, can have agreed with it.
+                        boolean owesItsEnd = was != null
+                                && was.version() == place.version()
+                                && was.agreedMillis() == null
+                                && !namedBefore.test(key)
+                                && upload.settled().getOrDefault(key, Set.of()).contains(name);
+                        if (!owesItsEnd
+                                && !upload.after()
+                                        .getOrDefault(key, Edited.not(null))
+                                        .places()
+                                        .containsKey(name)) {
                             ended(key, name, place, upload.named() != null);
                         }
                     }));
+            namedSoFar = upload.named() == null ? namedSoFar : namedSoFar.or(upload.named());
         }
     }
 

@@ -18,6 +18,7 @@ public final class Meeting {
     private final Map<String, Edited> all = new TreeMap<>();
     private final Map<Count, Set<String>> counted = new EnumMap<>(Count.class);
     private final Map<Count, Set<String>> open = new EnumMap<>(Count.class);
+    private final Map<String, Set<String>> settled = new TreeMap<>();
     private boolean endsAnEdit;
     private boolean losesValue;
     private boolean mayLoseValue;
@@ -40,6 +41,7 @@ public final class Meeting {
             }
             KeyMeeting meeting = new KeyMeeting(key, edited, incoming);
             edits.put(key, meeting.result);
+            settled.put(key, meeting.settled.keySet());
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
             meeting.openCounts.forEach(count -> keys(open, count).add(key));
@@ -59,6 +61,11 @@ public final class Meeting {
     /** With the keys that hold nothing any more. An upload or an undo with an earlier base still counts their edits. */
     public Map<String, Edited> editsAndEnded() {
         return Collections.unmodifiableMap(all);
+    }
+
+    /** By key, the places whose edits settle. */
+    public Map<String, Set<String>> settled() {
+        return Collections.unmodifiableMap(settled);
     }
 
     /** The keys that the reply must count. */

@@ -9,7 +9,6 @@ import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.reference.Edited;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Replays one table's acknowledged writes, version by version, into a model, and says when each version can have been current. */
 final class History {
-    private static final long LATE_LANDING_MICROS = 15_000_000;
 
     final Model model;
 
@@ -40,7 +38,7 @@ final class History {
     private final Report report;
     private final Map<Long, List<Write>> commits;
     private final Map<Long, List<JsonNode>> changes = new HashMap<>();
-    private final List<Call> shardings = new ArrayList<>();
+
     private final long historyMicros;
     private long lastVersion;
     private long lastSentMicros = Long.MIN_VALUE + 1;
@@ -64,8 +62,6 @@ final class History {
                 addChanges(page.after(), read);
             } else if (read.request() instanceof Request.Settle(int hours) && read.status() == 200) {
                 model.setSettleHours(hours);
-            } else if (read.request() instanceof Request.Shards) {
-                shardings.add(read);
             }
         }
         commits.keySet().stream()
@@ -100,27 +96,7 @@ final class History {
 
     /** Of an upload, a restore, an undo or a dry run. */
     Replacement replacement(Write write) {
-        return new Replacement(model, write, () -> mayChangeShards(write));
-    }
-
-    /** Whether another number can have been asked for than the table's last file has. */
-    private boolean mayChangeShards(Write write) {
-        long sinceMicros = commits.values().stream()
-                .flatMap(List::stream)
-                .filter(each -> each.version() < write.version() && bringsFile(each.request()))
-                .max(Comparator.comparingLong(Write::version))
-                .filter(last -> last.request() instanceof Request.Upload)
-                .map(Write::startMicros)
-                .orElse(Long.MIN_VALUE);
-        return shardings.stream()
-                .anyMatch(call -> call.startMicros() < write.endMicros()
-                        && call.endMicros() + (call.settled() ? 0 : LATE_LANDING_MICROS) > sinceMicros);
-    }
-
-    private static boolean bringsFile(Request request) {
-        return request instanceof Request.Upload upload
-                ? !upload.file().merges()
-                : request instanceof Request.Restore || request instanceof Request.Undo;
+        return new Replacement(model, write);
     }
 
     /** What the history calls a version's commit. */

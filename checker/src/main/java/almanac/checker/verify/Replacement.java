@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,10 +19,8 @@ final class Replacement {
     private final Write write;
     private final Merge merge;
     private final Meeting meeting;
-    private final BooleanSupplier mayChangeShards;
 
-    Replacement(Model model, Write write, BooleanSupplier mayChangeShards) {
-        this.mayChangeShards = mayChangeShards;
+    Replacement(Model model, Write write) {
         this.model = model;
         this.write = write;
         long base = write.request() instanceof Request.Undo undo ? undo.version() : write.base();
@@ -60,7 +57,10 @@ final class Replacement {
             model.noteForUndo(
                     write.version(),
                     new LateUndo.Later(
-                            merge.isMerge() ? file::names : null, model.edits(merge.before()), meeting.edits()));
+                            merge.isMerge() ? file::names : null,
+                            model.edits(merge.before()),
+                            meeting.edits(),
+                            meeting.settled()));
         }
         if (!model.erasBetween(merge.base(), merge.before()).isEmpty()) {
             report.saw("commits that met other uploads: " + kind);
@@ -88,7 +88,7 @@ final class Replacement {
                 Promise.UPLOAD_COUNTS,
                 !write.result().has("repeat")
                         || isCalledRepeat == repeats
-                        || repeats && (!merge.laterMerges().isEmpty() || mayChangeShards.getAsBoolean()),
+                        || repeats && !merge.laterMerges().isEmpty(),
                 () -> "Expected repeat=" + repeats + ": " + write);
         return merge.isMerge() ? Model.Kind.MERGE : isCalledRepeat ? Model.Kind.REPEAT : Model.Kind.REPLACE;
     }

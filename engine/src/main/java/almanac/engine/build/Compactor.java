@@ -82,16 +82,21 @@ public final class Compactor {
 
     /** Merges the layers of some runs into one run. */
     public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
-        return merge(node, layers, hash, objects, slice -> {
+        return merge(node, layers, hash, objects, 0, slice -> {
             Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
             return (cursor, records) -> records.addAll(cursor, keep);
         });
     }
 
-    /** The same, with each value changed. */
+    /** The same, with each value changed. That may make it so many bytes longer. */
     public static Run map(
-            Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, UnaryOperator<Value> change) {
-        return merge(node, layers, hash, objects, _ -> (cursor, records) -> {
+            Node node,
+            List<Layer> layers,
+            KeyHash hash,
+            Supplier<ObjectWriter> objects,
+            int growthBytes,
+            UnaryOperator<Value> change) {
+        return merge(node, layers, hash, objects, growthBytes, _ -> (cursor, records) -> {
             while (cursor.next()) {
                 records.add(cursor.key(), change.apply(cursor.value()));
             }
@@ -103,9 +108,15 @@ public final class Compactor {
             List<Layer> layers,
             KeyHash hash,
             Supplier<ObjectWriter> objects,
+            int growthBytes,
             Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copiers) {
-        long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
-        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        long bytes = layers.stream()
+                .map(Layer::files)
+                .mapToLong(files -> files.bytes() + files.rows() * growthBytes)
+                .sum();
+        int bits = Math.max(
+                Slice.bitsFor(layers, node.sizes().sliceBytes()),
+                Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
         RunWriter output = new RunWriter(node, objects, hash, partitionBits)
                 .ofDifference(layers.stream().allMatch(layer -> layer.kind().isOfFile()));

@@ -14,7 +14,7 @@ import almanac.format.rows.FramePart;
  * @param rowSet the id that its row files must have
  * @param setRows how many rows those have
  */
-record CompareCall(TableName table, long baseVersion, long rowSet, long setRows) {
+record CompareCall(TableName table, long uploadBase, long baseVersion, long rowSet, long setRows) {
     static final String TAG = "compare-rows";
 
     /**
@@ -66,12 +66,13 @@ record CompareCall(TableName table, long baseVersion, long rowSet, long setRows)
                 .text(TAG)
                 .text(table.tenant())
                 .text(table.table())
+                .number(uploadBase)
                 .number(baseVersion)
                 .number(rowSet)
                 .number(setRows);
     }
 
     static CompareCall decode(Decoder in) {
-        return new CompareCall(new TableName(in.text(), in.text()), in.number(), in.number(), in.number());
+        return new CompareCall(new TableName(in.text(), in.text()), in.number(), in.number(), in.number(), in.number());
     }
 }

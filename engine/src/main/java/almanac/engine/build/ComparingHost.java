@@ -119,7 +119,7 @@ public final class ComparingHost {
                 || !rows.stripes().holdsAll(StripeSet.ofShards(part.filled(), Stripes.COUNT))) {
             throw ErrorCode.UNAVAILABLE.because("No copy of " + compare.table() + " has those rows now.");
         }
-        MatchedNumbers numbers = new MatchedNumbers();
+        MatchedNumbers numbers = new MatchedNumbers(version <= compare.uploadBase());
         Codec better = RowMatcher.match(file, shared.hiddenOf(rows), part, numbers);
         return new CompareCall.Reply(
                 version,

@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -53,7 +55,7 @@ final class Difference {
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, NO_CELLS);
 
     /** @param rows the uploaded file's distinct keys */
-    record Result(Run run, FileChanges changes, long rows, SentAgain sentAgain) {}
+    record Result(Run run, FileChanges changes, long rows) {}
 
     private final Node node;
     private final NumberedFile previous;
@@ -65,6 +67,8 @@ final class Difference {
     private final boolean knowsReplaced;
 
     private final Duplicates duplicates;
+
+    private final @Nullable SentAgain sentAgain;
     /** Those that are not in the sorter yet. */
     private final RowSet unsorted;
 
@@ -78,7 +82,6 @@ final class Difference {
     private final LongAdder keptWithoutNumber = new LongAdder();
 
     private final LongAdder changed = new LongAdder();
-    private final SentAgain sentAgain = new SentAgain();
 
     /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. {@code sorted} has all the rows, if it is given. */
     Difference(
@@ -86,6 +89,7 @@ final class Difference {
             PreviousFile.Open previous,
             Repeats repeats,
             Duplicates duplicates,
+            @Nullable SentAgain sentAgain,
             RowSet rows,
             @Nullable RecordSorter sorted,
             long spareBytes) {
@@ -102,6 +106,7 @@ final class Difference {
         this.kept = replaced != null ? replaced.clone() : new RoaringBitmap();
         changed.add(kept.getLongCardinality());
         this.duplicates = duplicates;
+        this.sentAgain = sentAgain;
         this.fresh = sorted != null ? sorted : sorterFor(node, this.previous.hash(), rows.recordBytes());
         this.unsorted = sorted != null ? RowSet.EMPTY : rows;
     }
@@ -153,13 +158,13 @@ final class Difference {
         }
         long added = run.inserts().rows() - changed.sum();
         return new Result(
-                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added, sentAgain);
+                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
     }
 
     /** Does the work of {@link #write} on a slice of some new rows, and keeps nothing. It takes twice as long while its code is cold. */
     static void practise(Node node, PreviousFile.Open previous, RecordSorter rows, Slice slice) {
         RunBuffer out = new RunBuffer();
-        new Difference(node, previous, new Repeats(), Duplicates.REFUSE, RowSet.EMPTY, rows, 0).sift(slice, out);
+        new Difference(node, previous, new Repeats(), Duplicates.REFUSE, null, RowSet.EMPTY, rows, 0).sift(slice, out);
         node.compute(() -> out.take(slice.bits()));
     }
 
@@ -239,6 +244,7 @@ final class Difference {
                 cells.add(at.value());
             }));
             boolean[] isUnchanged = new boolean[keys.size()];
+            SortedMap<Key, byte[]> again = new TreeMap<>();
             previous.lookUp(keys, (index, before, number) -> {
                 isUnchanged[index] = Arrays.equals(cells.get(index), before);
                 if (before != null) {
@@ -246,10 +252,11 @@ final class Difference {
                 } else if (hasRemovedRepeats) {
                     repeats.countAsNew(number);
                 }
-                if (number >= 0 && !isUnchanged[index] && repeats.isMerged(number)) {
-                    sentAgain.add(keys.get(index), cells.get(index));
+                if (number >= 0 && repeats.isMerged(number)) {
+                    again.put(keys.get(index), cells.get(index));
                 }
             });
+            Objects.requireNonNull(sentAgain).check(again);
             compute(() -> {
                 for (int index = 0; index < isUnchanged.length; index++) {
                     if (!isUnchanged[index]) {

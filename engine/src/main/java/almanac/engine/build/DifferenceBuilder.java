@@ -3,6 +3,7 @@ package almanac.engine.build;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Upload;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.task.Permits;
@@ -55,6 +56,7 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                         previous,
                         repeats,
                         upload.options().duplicates(),
+                        new SentAgain(node, upload, table),
                         fresh,
                         held == null ? null : held.takeSorted(),
                         spareBytes)
@@ -65,20 +67,34 @@ public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arr
                 });
         Difference.Result result = workshop.inTurn(
                 bytes, () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
-        result.sentAgain().check(node, upload, table);
+
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())
                 ? null
                 : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);
     }
 
-    /** All the rows of a file that is stored whole after all. */
+    /**
+     * All the rows of a file that is stored whole after all. Those that it repeats come from the file at its base, so that they meet their
+     * duplicates as they were sent. Only if that is gone do they come as later merges have left them.
+     */
     public RowSet withRepeated(RowSet fresh, Repeats repeats, RowFileWriter writer) {
+        Table atBase = table.base().version() <= upload.base() ? null : Origin.tableAtBase(node, upload, table);
+        if (atBase != null
+                && atBase.base().file().sharesRowFilesWith(table.base().file())) {
+            try (NumberedFile previous = NumberedFile.atHolders(node, workshop.local(), upload.table(), atBase)) {
+                return withRepeated(fresh, repeats.rows(), previous, writer);
+            }
+        }
+        NumberedFile previous = arrivals.previous.openAsOf(table).rows();
+        repeats.allowForMerges(node, table, upload.base(), previous);
+        return withRepeated(fresh, repeats.rows(), previous, writer);
+    }
+
+    private RowSet withRepeated(RowSet fresh, RoaringBitmap repeated, NumberedFile previous, RowFileWriter writer) {
         try (writer) {
             Permits adding = new Permits(node.scheduler(), 1);
-            NumberedFile previous = arrivals.previous.open(table).rows();
-            repeats.allowForMerges(node, table, upload.base(), previous);
-            RoaringBitmap repeated = repeats.rows();
+
             RowSet rows = previous.file().rowSet();
             Packing packing = arrivals.packing(table.schema(), table.hash());
             Tasks.forEach(node.scheduler(), rows.files().size(), FILES_AT_ONCE, index -> {

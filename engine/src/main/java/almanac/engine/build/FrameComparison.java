@@ -3,6 +3,7 @@ package almanac.engine.build;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.protocol.Upload;
 import almanac.engine.task.Hedged;
 import almanac.format.cells.KeyHash;
 import almanac.format.codec.Codec;
@@ -59,12 +60,12 @@ final class FrameComparison {
 
     private volatile @Nullable Packing likePrevious;
 
-    FrameComparison(Node node, TableName name, Table table) {
+    FrameComparison(Node node, Upload upload, Table table) {
         this.node = node;
-        this.name = name;
+        this.name = upload.table();
 
         this.previous = table.base().file().rowSet();
-        this.call = new CompareCall(name, table.base().version(), previous.id(), previous.rows());
+        this.call = new CompareCall(name, upload.base(), table.base().version(), previous.id(), previous.rows());
         this.hash = table.hash();
     }
 

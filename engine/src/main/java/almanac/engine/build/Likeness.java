@@ -245,7 +245,7 @@ public final class Likeness {
             stopSince("the store didn't show that it has all of the last one");
         } else if (stage instanceof Sampling) {
             comparedSet = table.base().file().rowSet().id();
-            comparison = new FrameComparison(node, upload.table(), table);
+            comparison = new FrameComparison(node, upload, table);
             stage = new Comparing(comparison, table.schema());
             // Builders that only take parts won't build the difference.
             if (upload.progress().builder().equals(node.id())) {

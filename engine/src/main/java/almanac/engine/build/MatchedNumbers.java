@@ -16,6 +16,18 @@ final class MatchedNumbers implements RowMatcher.Matches {
     private final IntStream.Builder replaced = IntStream.builder();
     private final IntStream.Builder kept = IntStream.builder();
 
+    private final boolean isAtBase;
+
+    /** A repeated row must have the cells that its key had at the upload's base. In a later file, that is sure only of rows which no difference has. */
+    MatchedNumbers(boolean isAtBase) {
+        this.isAtBase = isAtBase;
+    }
+
+    @Override
+    public boolean mayRestOnDifferences() {
+        return isAtBase;
+    }
+
     @Override
     public void add(long first, long end) {
         stretches.add(first << (Integer.SIZE - 1) | (end - first));

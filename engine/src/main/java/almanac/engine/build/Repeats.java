@@ -96,15 +96,15 @@ public final class Repeats {
     }
 
     /**
-     * The rows were compared with the file as it was then. Merges after the upload's base may have changed it since, and
+     * The rows are those of the file at the upload's base. Merges may have changed that since, and
      * {@code previous} is as they left it. Their rows outrank the upload's, which only counts those keys.
      */
     void allowForMerges(Node node, Table table, long base, NumberedFile previous) {
+        isAllCompared &= table.base().version() <= base;
         List<Run> trail = table.lineage().trail().after(base);
         if (trail.isEmpty()) {
             return;
         }
-        isAllCompared = false;
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, ObjectStore.Lane.BULK);
         for (Slice slice : rows.isEmpty() ? List.<Slice>of() : Slice.ALL.split(Traces.sliceBits(node, trail))) {
             List<Key> keys = Traces.keysAfter(node, reader, trail, base, slice);

@@ -11,6 +11,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
+import almanac.engine.protocol.UploadHead;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
@@ -94,6 +96,9 @@ final class Marks {
     private final Node node;
     private final Map<String, Reach> tables = new ConcurrentHashMap<>();
 
+    /** By the files that hold them, the bases of open replaces. */
+    private final Map<FileRef, Reach> bases = new HashMap<>();
+
     final DueTables due;
 
     Marks(Node node) {
@@ -101,9 +106,14 @@ final class Marks {
         this.due = new DueTables(node.catalog());
     }
 
-    /** The tables that are {@link #due}, and the pins, all read from the mirror at one revision. */
+    /** The tables that are {@link #due}, and the pins, all read from the mirror at this revision. The bases of open replaces are pinned too. */
     Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, Horizon horizon) {
         Troubles troubles = node.scheduler().troubles();
+        List<FileRef> ofUploads = UploadHead.all(node.catalog()).stream()
+                .map(UploadHead::baseFile)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
         Map<FileRef, Long> unreadable = new HashMap<>();
         Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = pointers.get(index);
@@ -131,6 +141,13 @@ final class Marks {
                 unreadable.put(pin, PIN);
             }
         }
+        bases.keySet().retainAll(new HashSet<>(ofUploads));
+        for (FileRef base : ofUploads) {
+            if (!bases.containsKey(base) && !troubles.attempt(READ, "an open upload's base", () -> addBase(base))) {
+                unreadable.put(base, PIN);
+            }
+        }
+        pinned.addAll(bases.values());
         return node.compute(() -> live(tables.values(), pinned, unreadable, horizon));
     }
 
@@ -139,6 +156,19 @@ final class Marks {
             reaches.add(reach(pin, _ -> List.of()));
         } catch (MissingObjectException _) {
             // The pin came too late, and its holder finds that out.
+        }
+    }
+
+    private void addBase(FileRef base) {
+        try {
+            bases.put(
+                    base,
+                    reach(
+                            base,
+                            Snapshot.none(0).move(base, UnaryOperator.identity(), UnaryOperator.identity()),
+                            _ -> List.of()));
+        } catch (MissingObjectException _) {
+            // It left the history just as its upload was opened, which finds that out.
         }
     }
 
@@ -238,7 +268,10 @@ final class Marks {
     }
 
     private Reach reach(FileRef stored, Function<Table, List<KeptReach>> keptBy) {
-        Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK)));
+        return reach(stored, Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK))), keptBy);
+    }
+
+    private Reach reach(FileRef stored, Snapshot snapshot, Function<Table, List<KeptReach>> keptBy) {
         Table table = node.snapshots().withBase(snapshot);
         Base base = table.base();
         List<FileRef> files = snapshot.files();

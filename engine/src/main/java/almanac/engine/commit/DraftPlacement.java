@@ -6,9 +6,9 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.node.Node;
 import almanac.engine.tenant.Crowding;
-import almanac.format.cells.Rename;
 import almanac.format.snapshot.Base;
-import java.util.List;
+import almanac.format.snapshot.ColumnHistory;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A table's settings and holders, as a part of a draft's swap. */
@@ -19,27 +19,35 @@ record DraftPlacement(Node node, Draft draft) {
     }
 
     /** The same, in the swap that brings in a file with so many shards. The table's rules follow the columns that it renames. */
-    void showFile(int shards, List<Rename> renames) {
+    void showFile(int shards, ColumnHistory.Step renames) {
         change(placement -> showing(renamed(placement, renames), shards));
     }
 
-    private static Placement renamed(Placement was, List<Rename> renames) {
+    private static Placement renamed(Placement was, ColumnHistory.Step renames) {
         ColumnRules rules = was.policy().rules();
         return rules == null
                 ? was
                 : was.withSettings(
-                        was.copies(), was.overwriteEdits(), was.policy().with(rules.renamed(renames)));
+                        was.copies(), was.overwriteEdits(), was.policy().with(rules.after(renames)));
     }
 
     /** For a swap that rewrites the table's file. That changes its shards only if it gains or loses its row files. */
     void showRewritten(Base was, Base now) {
         if (now.file().shards() != was.file().shards()) {
-            showFile(now.file().shards(), List.of());
+            change(placement -> showing(placement, now.file().shards()));
         }
     }
 
+    /** The names under which the table has rules, or had them when it was dropped. */
+    Set<String> ruled() {
+        Placement own = draft.table().base().content() instanceof Base.Dropped(byte[] had) && had.length > 0
+                ? Placement.FAMILY.decoder().apply(had)
+                : settings();
+        return own.policy().effectiveRules().byColumn().keySet();
+    }
+
     /** Gives a dropped table the settings back that it had. */
-    void bringBack(Base.Dropped dropped, int shards, List<Rename> renames) {
+    void bringBack(Base.Dropped dropped, int shards, ColumnHistory.Step renames) {
         Placement had = renamed(Placement.FAMILY.decoder().apply(dropped.settings()), renames);
         Versioned<Placement> record = record();
         Placement held = had.heldAs(node.placement(draft.name()).allShardings());

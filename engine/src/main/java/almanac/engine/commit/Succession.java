@@ -7,9 +7,10 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Prepared;
-import almanac.format.cells.Rename;
 import almanac.format.keyed.Run;
+import almanac.format.rule.Terms;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.Kept;
 import almanac.format.snapshot.Lineage;
@@ -20,10 +21,11 @@ import java.util.stream.Stream;
 
 /** Gives an upload's base its place in the table's {@link Lineage}. */
 record Succession(Node node, History history, Draft draft, Upload upload, Prepared work) {
-    /** {@code renames} are those that the table's rules follow. */
-    Base baseWith(Base.Live content, List<Rename> renames) {
+    Base baseWith(Base.Live content, ColumnHistory.Step renames) {
         Base next = next(content).with(deliveries());
-        return next.with(next.lineage().with(next.lineage().columns().renamed(renames, draft.nextVersion())));
+        // Each step is a new file's, so these reach back to every version whose rows are owed.
+        int owedSteps = node.settings().pastUploads() + 1;
+        return next.with(next.lineage().with(next.lineage().columns().after(renames, owedSteps)));
     }
 
     private Deliveries deliveries() {
@@ -42,8 +44,10 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         long version = draft.nextVersion();
         Lineage was = table.lineage();
         Merged merged = work.replacement().merged();
+        // The endings come first, so that they still meet the merge that named their keys before this one.
         List<Run> traces = Stream.concat(
-                        Stream.ofNullable(merged).map(Merged::traces), work.rebased().endings().traces().stream())
+                        work.rebased().endings().traces().stream(),
+                        Stream.ofNullable(merged).map(Merged::traces))
                 .toList();
         if (merged != null && !table.exists()) {
             return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));
@@ -53,7 +57,12 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
             int count = content.schema().cellCount() - table.schema().cellCount();
             return table.base()
                     .carryOn(version, draft.revision(), content, expiredBefore)
-                    .with(was.with(was.columns().widened(content.schema(), count, version)));
+                    .with(was.with(was.columns()
+                            .widened(
+                                    content.schema(),
+                                    count,
+                                    version,
+                                    was.trail().merges())));
         }
         if (merged != null || work.isRepeat()) {
             return table.base()
@@ -72,13 +81,16 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
 
     private Tenure tenure(long version, int ownMerges) {
         Table table = work.table();
+        Terms terms = work.rebased().terms();
+        boolean endsAll = work.replacement().merged() == null
+                && (terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY);
         return new Tenure(
                 version,
                 upload.id(),
                 draft.revision(),
                 node.scheduler().wallMillis(),
                 !table.exists(),
-                work.replacement().renames(),
-                table.lineage().trail().merges() + ownMerges);
+                table.lineage().trail().merges() + ownMerges,
+                endsAll ? terms.base() : 0);
     }
 }

@@ -34,6 +34,7 @@ import almanac.format.cells.Rename;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Snapshot;
@@ -176,7 +177,8 @@ final class UploadOperations {
 
     private Upload opened(Upload asked, long version) {
         Upload upload = asked.from(version, placement.settings(), node.settings());
-        return upload.startingFrom(Origin.find(upload, table, history));
+        Origin origin = Origin.find(upload, table, history);
+        return upload.startingFrom(origin == null ? null : origin.opened(new Origin.Opening(version, table.version())));
     }
 
     private Outcome.Opened record(Upload upload) {
@@ -342,8 +344,7 @@ final class UploadOperations {
         Replacement replacement = work.replacement();
         Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
-        Long restored = upload.restored();
-        List<Rename> renames = restored != null ? table.lineage().columns().backTo(restored) : replacement.renames();
+        ColumnHistory.Step renames = new ColumnHistory.Step(draft.nextVersion(), renamesOf(upload, replacement));
         draft.replace(
                 upload.kind() == Upload.Kind.COLUMNS
                         ? Commit.Kind.COLUMNS
@@ -367,8 +368,22 @@ final class UploadOperations {
         } else {
             placement.showFile(content.file().shards(), renames);
         }
-        UploadResult result = UploadResult.of(upload, draft.table().version(), work, null);
+        UploadResult result = UploadResult.of(upload, draft.table().version(), work, null, history);
         return result.end(Upload.State.COMMITTED, rebased, digest);
+    }
+
+    /** A restore or an undo also brings resting columns back, whose rules must follow. */
+    private List<Rename> renamesOf(Upload upload, Replacement replacement) {
+        Long restored = upload.restored();
+        ColumnHistory columns = table.lineage().columns();
+        return restored == null || restored == 0 || !columns.hasRenamesAfter(restored)
+                ? replacement.renames()
+                : columns.withResting(
+                        replacement.renames(),
+                        restored,
+                        table.exists() ? table.schema().columns() : List.of(),
+                        replacement.schema(),
+                        placement.ruled());
     }
 
     /**

@@ -1,13 +1,15 @@
 package almanac.engine.core;
 
+import almanac.format.cells.Names;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
+import almanac.format.snapshot.ColumnHistory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** A table's rules, by the names of their columns. Those of a column that the table has lost rest until it returns. */
 public record ColumnRules(Map<String, ColumnRule> byColumn) {
@@ -38,27 +40,41 @@ public record ColumnRules(Map<String, ColumnRule> byColumn) {
         return new ColumnRules(fitted);
     }
 
+    /** After a commit's renames. The rule that rested under a name which they take is kept for its own column too, which may come back. */
+    public ColumnRules after(ColumnHistory.Step step) {
+        Map<String, ColumnRule> next = new TreeMap<>(renamed(step.renames()).byColumn);
+        Names ruled = ruled();
+        for (Rename displaced : step.displaced()) {
+            among(ruled, displaced.from()).map(byColumn::get).ifPresent(rule -> next.put(displaced.to(), rule));
+        }
+        return new ColumnRules(next);
+    }
+
+    /** The names of the columns that must not be empty. */
+    public Stream<String> required() {
+        return byColumn.entrySet().stream()
+                .filter(rule -> rule.getValue().required())
+                .map(Map.Entry::getKey);
+    }
+
     /** The renames happen together. A column that brings a rule displaces one that rests under its new name. */
     public ColumnRules renamed(List<Rename> renames) {
         Map<String, ColumnRule> next = new TreeMap<>(byColumn);
         Map<String, ColumnRule> moved = new TreeMap<>();
+        Names ruled = ruled();
         for (Rename rename : renames) {
-            String name = keyIn(next, rename.from());
-            if (name != null) {
-                moved.put(rename.to(), next.remove(name));
-            }
+            among(ruled, rename.from()).map(next::remove).ifPresent(rule -> moved.put(rename.to(), rule));
         }
-        moved.keySet().stream()
-                .map(name -> keyIn(next, name))
-                .filter(Objects::nonNull)
-                .forEach(next::remove);
+        moved.keySet().forEach(name -> among(ruled, name).ifPresent(next::remove));
         next.putAll(moved);
         return new ColumnRules(next);
     }
 
-    private static @Nullable String keyIn(Map<String, ColumnRule> rules, String column) {
-        List<String> names = List.copyOf(rules.keySet());
-        int index = Schema.indexOf(names, column);
-        return index < 0 ? null : names.get(index);
+    private Names ruled() {
+        return Names.of(List.copyOf(byColumn.keySet()));
+    }
+
+    private static Optional<String> among(Names names, String column) {
+        return Optional.of(names.find(column)).filter(at -> at >= 0).map(names::get);
     }
 }

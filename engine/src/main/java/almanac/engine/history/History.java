@@ -184,6 +184,17 @@ public final class History {
                         : keptAt(current, tenure.version() - 1) != null);
     }
 
+    /** The upload that brought the table's file, or 0. For a file of release 0.2.0 only the history knows. */
+    public long firstSending(Table current) {
+        Tenure tenure = current.lineage().tenure();
+        try {
+            Snapshot began = tenure.upload() == 0 ? find(current.snapshot(), tenure.version()) : null;
+            return began == null ? tenure.upload() : began.commit().upload();
+        } catch (MissingObjectException _) {
+            return 0;
+        }
+    }
+
     /** Pins a version of a table that existed then. Whoever commits its edits again copies them. */
     public Pinned pin(TableName name, long version) {
         Claims.Source source = Claims.Source.of(node.pointer(name));

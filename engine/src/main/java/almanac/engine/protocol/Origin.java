@@ -1,11 +1,16 @@
 package almanac.engine.protocol;
 
 import almanac.engine.history.History;
+import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
+import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +18,71 @@ import org.jspecify.annotations.Nullable;
  *
  * @param merges how many the table had had
  * @param purges how many it had had when the upload was opened
+ * @param opening null in a record of 0.3.0-preview, and for an upload that has no use for it
+ * @param base the file that holds a replace's {@link Base}. The cleaner keeps all that it names while the upload is open
  */
-public record Origin(long merges, long purges, long rows, long rowsAsSent, boolean endsWithLineBreak) {
+public record Origin(
+        long merges,
+        long purges,
+        long rows,
+        long rowsAsSent,
+        boolean endsWithLineBreak,
+        @Nullable Opening opening,
+        @Nullable FileRef base) {
+    /**
+     * The table's versions when the upload was opened, whatever base it declared.
+     *
+     * @param first at its first try. It may lack the columns that were added later
+     * @param last at this try, which took its rules from that version
+     */
+    public record Opening(long first, long last) {}
+
+    public Origin opened(Opening at) {
+        return new Origin(merges, purges, rows, rowsAsSent, endsWithLineBreak, at, base);
+    }
+
     static Origin of(Base base, long purges) {
         FileLayer file = base.file();
         return new Origin(
-                base.lineage().trail().merges(), purges, file.rows(), file.rowsAsSent(), file.endsWithLineBreak());
+                base.lineage().trail().merges(),
+                purges,
+                file.rows(),
+                file.rowsAsSent(),
+                file.endsWithLineBreak(),
+                null,
+                null);
+    }
+
+    private static Origin of(Upload upload, Table then, long purges) {
+        Origin counts = of(then.base(), purges);
+        FileRef stored = then.snapshot().base();
+        // One that is inline was made by the very swap that opens the upload.
+        boolean keeps = upload.plan() instanceof UploadPlan.Replace
+                && then.exists()
+                && !(stored.address() instanceof Address.Inline);
+        return new Origin(
+                counts.merges,
+                purges,
+                counts.rows,
+                counts.rowsAsSent,
+                counts.endsWithLineBreak,
+                null,
+                keeps ? stored : null);
+    }
+
+    /** The table at a replace's base, of which only the columns and the file are of any use. Null if that is gone. Tasks only. */
+    public static @Nullable Table tableAtBase(Node node, Upload upload, Table current) {
+        Origin origin = upload.origin();
+        try {
+            return origin == null || origin.base == null
+                    ? new History(node).recorded(current, upload.base())
+                    : node.snapshots()
+                            .withBase(Snapshot.none(current.snapshot().seed())
+                                    .numbered(upload.base())
+                                    .move(origin.base, UnaryOperator.identity(), UnaryOperator.identity()));
+        } catch (MissingObjectException _) {
+            return null;
+        }
     }
 
     /** Null if the history no longer tells, or if the upload has no use for it. */
@@ -26,7 +90,7 @@ public record Origin(long merges, long purges, long rows, long rowsAsSent, boole
         Lineage lineage = current.lineage();
         long base = upload.base();
         if (current.base().replacedAt() <= base || upload.plan() instanceof UploadPlan.Merge) {
-            return of(current.base(), lineage.purges());
+            return of(upload, current, lineage.purges());
         }
         if (upload.plan() instanceof UploadPlan.AsEdits || upload.checks().rivalAt(current) > base) {
             return null;
@@ -34,11 +98,11 @@ public record Origin(long merges, long purges, long rows, long rowsAsSent, boole
         if (upload.plan() instanceof UploadPlan.Restore
                 && base == lineage.tenure().version()) {
             // No guard holds an undo.
-            return new Origin(lineage.tenure().merges(), lineage.purges(), 0, 0, false);
+            return new Origin(lineage.tenure().merges(), lineage.purges(), 0, 0, false, null, null);
         }
         try {
             Table then = base == 0 ? new Table(current.snapshot(), Base.NONE) : history.recorded(current, base);
-            return then == null ? null : of(then.base(), lineage.purges());
+            return then == null ? null : of(upload, then, lineage.purges());
         } catch (MissingObjectException _) {
             return null;
         }

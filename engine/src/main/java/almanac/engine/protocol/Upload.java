@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param overwrite whether the file ends all edits at or before the base
  * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
  * @param whole the file that its client cuts into parts, if it stands for the one request that would have carried that
- * @param restored the version that a restore brings back. Null for other kinds, and in a record of 0.2.0
+ * @param restored the version that a restore or an undo brings back, or 0 if that has no table. Null for other kinds, and in some earlier records
  * @param origin null also in a record of 0.2.0
  * @param openedMillis 0 in a record of 0.2.0
  */

@@ -10,6 +10,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Lineage;
@@ -156,9 +157,14 @@ public final class UploadChecks {
                 && current.base().version() > base
                 && !columns.tableSchemaFor(current, replacement.schema().columns())
                         .equals(replacement.schema())) {
-            // Its rows were read into the file's own columns. The next try reads them into the table's.
-            throw ErrorCode.UNAVAILABLE.because("The table was made while the file arrived. Try again.");
+
+            throw madeMeanwhile();
         }
+    }
+
+    /** Its rows were read into the file's own columns. The next try reads them into the table's. */
+    static AlmanacException madeMeanwhile() {
+        return ErrorCode.UNAVAILABLE.because("The table was made while the file arrived. Try again.");
     }
 
     /** Throws the refusal of a guard, for a replacement that is up to date with that table. */
@@ -196,15 +202,28 @@ public final class UploadChecks {
     void requireFitOfMerges(Table current) {
         Origin origin = upload.origin();
         if (origin != null && takesLaterMerges(current) && laterMerges(current) > 0) {
-            throw conflict(
+            throw misfit(
                     current,
-                    "Merges after version " + base + " have the columns "
-                            + Problem.quote(current.schema().columns())
-                            + (isUndo()
-                                    ? ", and don't fit the file that would come back. To give them up, restore version "
-                                            + (base - 1) + "."
-                                    : ", and don't fit this file. Pause them while the columns change, and send the file again."));
+                    "have the columns " + Problem.quote(current.schema().columns()));
         }
+    }
+
+    /** The same for merges that came before one of the file's columns was added. */
+    void requireNoMergeWithout(Table current, ColumnHistory.Added added) {
+        Origin origin = upload.origin();
+        if (origin != null && takesLaterMerges(current) && added.merges() > origin.merges()) {
+            throw misfit(current, "came without the column " + Problem.quote(added.column()));
+        }
+    }
+
+    private AlmanacException misfit(Table current, String why) {
+        return conflict(
+                current,
+                "Merges after version " + base + " " + why
+                        + (isUndo()
+                                ? ", and don't fit the file that would come back. To give them up, restore version "
+                                        + (base - 1) + "."
+                                : ", and don't fit this file. Pause them while the columns change, and send the file again."));
     }
 
     /** For a file that was exported with so many rows, and now lacks some of them. */

@@ -5,13 +5,17 @@ import almanac.engine.core.ColumnRules;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Problem;
+import almanac.format.cells.Names;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Base;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Table;
-import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +25,15 @@ public final class UploadColumns {
     private final UploadPlan plan;
     private final UploadOptions options;
     private final long base;
+    private final Origin.Opening opening;
 
     UploadColumns(Upload upload) {
         this.upload = upload;
         this.plan = upload.plan();
         this.options = upload.options();
         this.base = upload.base();
+        Origin origin = upload.origin();
+        this.opening = origin == null || origin.opening() == null ? new Origin.Opening(base, base) : origin.opening();
     }
 
     public List<Rename> renames(Table current) {
@@ -35,17 +42,25 @@ public final class UploadColumns {
 
     /** Those that it was opened under, by the names that the columns have with its commit. */
     public ColumnRules rules(Table current) {
-        ColumnRules opened = upload.policy().effectiveRules();
-        Tenure tenure = current.lineage().tenure();
-        if (opened.isEmpty() || !current.exists()) {
-            return opened;
+        ColumnRules rules = upload.policy().effectiveRules();
+        if (rules.isEmpty() || !current.exists()) {
+            return rules;
         }
-        // A replace may have renamed columns since a merge was opened.
-        List<Rename> since = tenure.renames().stream()
-                .filter(rename -> tenure.version() > base
-                        && Schema.indexOf(current.schema().columns(), rename.from()) < 0)
-                .toList();
-        return opened.renamed(since).renamed(renames(current));
+        ColumnHistory history = current.lineage().columns();
+        if (!history.reaches(opening.last())) {
+            throw UploadChecks.conflict(
+                    current,
+                    "The table's columns were renamed many times while the upload was open. Send the file again.");
+        }
+        for (ColumnHistory.Step step : history.stepsAfter(opening.last())) {
+            rules = rules.after(step);
+        }
+        return rules.renamed(renames(current));
+    }
+
+    /** Whether its {@link #rules} may have held other columns when its rows were read. */
+    public boolean haveRulesMoved(Table current) {
+        return current.lineage().columns().hasRenamesAfter(opening.last());
     }
 
     /** The columns in which a file with this header is read: those that the table gets, then any delete column. */
@@ -71,19 +86,67 @@ public final class UploadColumns {
                 Stream.concat(stored.columns().stream(), Stream.of(marks)).toList());
     }
 
-    /** The columns that were added to the table after the upload's base, and that are not among these. Its commit keeps them. */
+    /**
+     * The columns that were added to the table while the upload was open, and that are not among these. Its commit keeps them.
+     * A retry takes the rules of its own time, and may not lack a column that those require.
+     */
     public List<String> lacking(Table current, List<String> columns) {
-        return !current.exists() || current.widenedAt() <= base
-                ? List.of()
-                : current.lineage().columns().addedAfter(base, current.schema()).stream()
-                        .filter(added -> Schema.indexOf(columns, added) < 0)
-                        .toList();
+        if (!current.exists() || current.widenedAt() <= opening.first()) {
+            return List.of();
+        }
+        Set<String> named = Schema.folded(
+                Stream.concat(columns.stream(), renames(current).stream().map(Rename::from)));
+        named.addAll(Schema.folded(rules(current).required()));
+        return current.lineage().columns().addedAfter(opening.first(), current.schema()).stream()
+                .map(ColumnHistory.Added::column)
+                .filter(added -> !named.contains(Schema.fold(added)))
+                .toList();
     }
 
-    /** The columns of {@link #schemaFor}, with those that they are {@link #lacking}. */
+    /** The columns of {@link #schemaFor}, with those that they are {@link #lacking}. They may come in another order. */
     public Schema widened(Table current, Schema read) {
+        requireFitOfAdded(current, renames(current), read);
         List<String> lacking = lacking(current, read.columns());
-        return lacking.isEmpty() ? read : schemaFor(current, read.plus(lacking).columns());
+        Schema wide =
+                lacking.isEmpty() ? read : schemaFor(current, read.plus(lacking).columns());
+        if (!wide.hasKeyOf(read)) {
+            throw UploadChecks.madeMeanwhile();
+        }
+        return wide;
+    }
+
+    /** The columns that a restore or an undo brings, and then those that were added after its base, under their names from then on. */
+    public Schema withAdded(Table current, List<Rename> renames, Schema own) {
+        requireFitOfAdded(current, renames, own);
+        Schema wide = own.plus(addedAfterBase(current, renames).keySet().stream()
+                .filter(added -> Schema.indexOf(own.columns(), added) < 0)
+                .toList());
+        if (!wide.equals(own)) {
+            KeyChoice.checkColumns(wide.columns());
+        }
+        return wide;
+    }
+
+    /** A merge from before a column was added has no cell for it, and would blank that of a file which has the column. */
+    private void requireFitOfAdded(Table current, List<Rename> renames, Schema own) {
+        addedAfterBase(current, renames).forEach((name, added) -> {
+            if (Schema.indexOf(own.columns(), name) >= 0) {
+                upload.checks().requireNoMergeWithout(current, added);
+            }
+        });
+    }
+
+    private Map<String, ColumnHistory.Added> addedAfterBase(Table current, List<Rename> renames) {
+        Map<String, ColumnHistory.Added> byNextName = new LinkedHashMap<>();
+        if (current.exists()) {
+            Map<String, String> names = Rename.byOldName(renames);
+            current.lineage()
+                    .columns()
+                    .addedAfter(base, current.schema())
+                    .forEach(added ->
+                            byNextName.put(names.getOrDefault(Schema.fold(added.column()), added.column()), added));
+        }
+        return byNextName;
     }
 
     /** Only its columns are of any use. Those that are taken away follow the key's. */
@@ -92,10 +155,7 @@ public final class UploadColumns {
             return table;
         }
         Base was = table.base();
-        Schema narrow = table.schema()
-                .withColumns(table.schema().columns().stream()
-                        .filter(column -> Schema.indexOf(columns, column) < 0)
-                        .toList());
+        Schema narrow = table.schema().withColumns(table.schema().missingFrom(columns));
         return new Table(
                 table.snapshot(),
                 new Base(
@@ -117,16 +177,15 @@ public final class UploadColumns {
     Schema tableSchemaFor(Table current, List<String> header) {
         List<Rename> renames = renames(current);
         Schema own = current.exists() ? current.schema().renamed(renames) : null;
-        List<String> columns = new ArrayList<>();
-        if (own != null) {
-            own.columns().stream()
-                    .filter(column -> Schema.indexOf(header, column) >= 0)
-                    .forEach(columns::add);
-        }
-        header.stream()
-                .filter(name -> Schema.indexOf(columns, name) < 0)
-                .toList()
-                .forEach(columns::add);
+        Names sent = Names.of(header);
+        Names staying = Names.of(
+                own == null
+                        ? List.of()
+                        : own.columns().stream()
+                                .filter(column -> sent.find(column) >= 0)
+                                .toList());
+        Names columns = Names.of(Stream.concat(staying.stream(), header.stream().filter(name -> staying.find(name) < 0))
+                .toList());
         KeyChoice choice = options.keyChoice();
         for (String key : choice.columnsFor(own, header)) {
             if (own != null && Schema.indexOf(columns, key) < 0 && Schema.indexOf(own.columns(), key) >= 0) {

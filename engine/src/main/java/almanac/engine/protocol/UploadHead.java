@@ -6,21 +6,35 @@ import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.TableName;
+import almanac.format.keyed.FileRef;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link Upload}'s record without its options, which take many times their bytes once decoded. Whatever goes through
  * all uploads reads these.
  *
+ * @param baseFile see {@link Origin#base}
  * @param bytes of the whole record, as it is stored
  */
-public record UploadHead(long id, TableName table, Upload.Kind kind, Upload.Progress progress, int bytes) {
+public record UploadHead(
+        long id,
+        TableName table,
+        Upload.Kind kind,
+        Upload.Progress progress,
+        @Nullable FileRef baseFile,
+        int bytes) {
     public static final Family<UploadHead> FAMILY =
             new Family<>(Upload.FAMILY.prefix(), UploadHead.class, Cbor::encode, UploadHead::decode);
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-    record Fields(long id, TableName table, Upload.Kind kind, Upload.Progress progress) {}
+    record Fields(
+            long id,
+            TableName table,
+            Upload.Kind kind,
+            Upload.Progress progress,
+            @Nullable Origin origin) {}
 
     /** Of all uploads that haven't ended, as the mirror has them. */
     public static List<UploadHead> all(Catalog catalog) {
@@ -42,6 +56,12 @@ public record UploadHead(long id, TableName table, Upload.Kind kind, Upload.Prog
 
     private static UploadHead decode(byte[] stored) {
         Fields fields = Cbor.decode(stored, 0, Fields.class);
-        return new UploadHead(fields.id(), fields.table(), fields.kind(), fields.progress(), stored.length);
+        return new UploadHead(
+                fields.id(),
+                fields.table(),
+                fields.kind(),
+                fields.progress(),
+                fields.origin() == null ? null : fields.origin().base(),
+                stored.length);
     }
 }

@@ -1,5 +1,6 @@
 package almanac.engine.protocol;
 
+import almanac.engine.history.History;
 import almanac.engine.port.SkippedLines;
 import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Preview;
@@ -40,7 +41,8 @@ public record UploadResult(
         long rebasedMerges,
         @Nullable Long first) {
 
-    public static UploadResult of(Upload upload, long version, Prepared work, @Nullable Preview preview) {
+    public static UploadResult of(
+            Upload upload, long version, Prepared work, @Nullable Preview preview, History history) {
         Table before = work.table();
         Replacement replacement = work.replacement();
         boolean replaces = upload.plan() instanceof UploadPlan.Replace;
@@ -60,7 +62,7 @@ public record UploadResult(
                 upload.options().ruleOptions().mode(),
                 replacement.skipped(),
                 upload.checks().laterMerges(before),
-                work.isRepeat() && preview == null ? before.lineage().tenure().upload() : null);
+                work.isRepeat() && preview == null ? history.firstSending(before) : null);
     }
 
     /** A replace counts its file as it was sent, without later merges. */

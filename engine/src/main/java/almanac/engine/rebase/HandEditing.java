@@ -20,6 +20,7 @@ import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Key;
+import almanac.format.cells.Names;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -27,7 +28,6 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
 import almanac.format.snapshot.Table;
-import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -95,16 +95,17 @@ public final class HandEditing {
         this.base = base;
         this.edits = edits;
         this.columns = table.schema().cellNames();
-        this.sources = columns.stream()
-                .mapToInt(column -> Schema.indexOf(edits.columns(), column))
-                .toArray();
+        this.sources =
+                columns.stream().mapToInt(Names.of(edits.columns())::find).toArray();
     }
 
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
         History history = new History(node);
         List<Table> later = history.tenuresAfter(table, base);
-        if (later == null || !later.stream().allMatch(this::keepsNames)) {
+        if (later == null
+                || !later.stream().allMatch(Table::exists)
+                || table.lineage().columns().hasRenamesAfter(base)) {
             throw conflict("The table may have been dropped, or its columns renamed, after version " + base
                     + ". Export it again.");
         }
@@ -156,11 +157,6 @@ public final class HandEditing {
                 laterEdits.ofEarlierUploads(reader, keys, lane),
                 laterEdits.uneditedAtBase(reader, clearedAway, lane),
                 tags.erasedAmong(reader, table, keys, lane));
-    }
-
-    private boolean keepsNames(Table end) {
-        Tenure tenure = end.lineage().tenure();
-        return end.exists() && (tenure.version() <= base || tenure.renames().isEmpty());
     }
 
     private Map<Key, HandEdits.Change> sorted() {

@@ -13,7 +13,6 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.LayerReader;
 import almanac.format.cells.Key;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
@@ -66,17 +65,22 @@ final class LaterEdits {
          * @param until the last version whose edits count
          */
         void add(Entry entry, IntUnaryOperator positions, long until) {
+            add(entry, positions, since, until);
+        }
+
+        /** Only the edits after a version count. */
+        private void add(Entry entry, IntUnaryOperator positions, long after, long until) {
             if (entry.rowEditedAt() > newest) {
                 presences.clear();
                 cells.clear();
             }
             newest = Math.max(newest, entry.version());
-            if (entry.rowEditedAt() > since && entry.rowEditedAt() <= until) {
+            if (entry.rowEditedAt() > after && entry.rowEditedAt() <= until) {
                 presences.add(entry.presence());
             }
             for (int cell = 0; cell < entry.cellVersions().length; cell++) {
                 long version = entry.cellVersions()[cell];
-                if (version > since && version <= until && positions.applyAsInt(cell) >= 0) {
+                if (version > after && version <= until && positions.applyAsInt(cell) >= 0) {
                     cells.put(positions.applyAsInt(cell), entry.cells()[cell]);
                 }
             }
@@ -102,12 +106,14 @@ final class LaterEdits {
 
     /**
      * For each key, the places of edits that may have settled, which leaves nothing in its entry. Such an edit is in
-     * the trail of its tenure, or was held at that tenure's end. The first upload after an edit settles nothing.
+     * the trail of its tenure, or was held at that tenure's end. The first upload after an edit settles nothing, and nor does
+     * one that ends all edits.
      */
     Map<Key, Places> ofEarlierUploads(LayerReader reader, List<Key> keys, Lane lane) {
         Map<Key, Places> found = new HashMap<>();
         keys.forEach(key -> found.put(key, new Places()));
-        for (Table end : tenures.reversed()) {
+        for (int index = tenures.size() - 1; index >= 0; index--) {
+            Table end = tenures.get(index);
             int cellCount = end.schema().cellCount();
             IntUnaryOperator positions = positionsOf(end);
             Row unread = new Row(new byte[cellCount][]);
@@ -121,12 +127,15 @@ final class LaterEdits {
                 if (end.version() == table.version() || end.base().version() <= since) {
                     continue;
                 }
+                long after = Math.max(
+                        since, tenures.get(index - 1).lineage().tenure().endedThrough());
                 history.reading(name, end.version(), then -> {
                     reader.find(Run.layers(then.snapshot().edits()), keys, lane)
                             .forEach((key, held) -> requireNonNull(found.get(key))
                                     .add(
                                             held.entry(cellCount, null),
                                             positions,
+                                            after,
                                             end.base().version()));
                     return true;
                 });
@@ -164,10 +173,7 @@ final class LaterEdits {
 
     /** For each of its cells, the position in the table as it is, or -1. */
     private IntUnaryOperator positionsOf(Table then) {
-        List<String> columns = table.schema().cellNames();
-        int[] positions = then.schema().cellNames().stream()
-                .mapToInt(column -> Schema.indexOf(columns, column))
-                .toArray();
+        int[] positions = then.schema().cellsIn(table.schema());
         return cell -> positions[cell];
     }
 }

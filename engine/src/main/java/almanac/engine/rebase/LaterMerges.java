@@ -12,7 +12,6 @@ import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
 import almanac.format.cells.Row;
-import almanac.format.cells.Schema;
 import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
@@ -71,10 +70,7 @@ final class LaterMerges {
         this.reader = node.slices(table.hash(), Nearby.NONE, lane);
         this.trail = table.lineage().trail().after(was.mergedThrough());
         this.isUndo = was.rebased().terms().earlier() == Terms.Earlier.GIVE_WAY;
-        List<String> columns = table.schema().renamed(replacement.renames()).cellNames();
-        this.sources = replacement.schema().cellNames().stream()
-                .mapToInt(column -> Schema.indexOf(columns, column))
-                .toArray();
+        this.sources = replacement.schema().cellsIn(table.schema().renamed(replacement.renames()));
     }
 
     /** Throws {@link TooWideException} if their rows are likely to have more than so many bytes. */
@@ -220,6 +216,7 @@ final class LaterMerges {
                         before.carried() + entries.size(),
                         before.notes() + notes.size(),
                         Rebased.concat(before.revived(), List.of(runs.revived().finish()))),
-                compared == null ? null : compared.plus(changes));
+                compared == null ? null : compared.plus(changes),
+                replacement.isLastAgain());
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param compared the same counts for a whole file, if it was compared with the previous one
  * @param merged null unless it is a merge
  * @param skipped the lines that were left out of the file that was sent, if that is known
+ * @param isLastAgain whether a whole file has just the rows of the previous one
  */
 public record Replacement(
         Schema schema,
@@ -35,7 +36,8 @@ public record Replacement(
         @Nullable Merged merged,
         @Nullable SkippedLines skipped,
         Overlaid overlaid,
-        @Nullable FileChanges compared) {
+        @Nullable FileChanges compared,
+        boolean isLastAgain) {
     /** One that has not been compared. */
     public Replacement(
             Schema schema,
@@ -48,7 +50,7 @@ public record Replacement(
             @Nullable Merged merged,
             @Nullable SkippedLines skipped,
             Overlaid overlaid) {
-        this(schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, null);
+        this(schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, null, false);
     }
 
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
@@ -75,12 +77,51 @@ public record Replacement(
 
     public Replacement skipping(@Nullable SkippedLines lines) {
         return new Replacement(
-                schema, renames, file, changes, carried, notes, presumed, merged, lines, overlaid, compared);
+                schema,
+                renames,
+                file,
+                changes,
+                carried,
+                notes,
+                presumed,
+                merged,
+                lines,
+                overlaid,
+                compared,
+                isLastAgain);
     }
 
     public Replacement comparedAs(@Nullable FileChanges counts) {
         return new Replacement(
-                schema, renames, file, changes, carried, notes, presumed, merged, skipped, overlaid, counts);
+                schema,
+                renames,
+                file,
+                changes,
+                carried,
+                notes,
+                presumed,
+                merged,
+                skipped,
+                overlaid,
+                counts,
+                isLastAgain);
+    }
+
+    /** As {@link #unchanged}, for a file that takes the previous one's place all the same, to be served in other shards. */
+    public Replacement lastAgain() {
+        return new Replacement(
+                schema,
+                renames,
+                file,
+                changes,
+                carried,
+                notes,
+                presumed,
+                merged,
+                skipped,
+                overlaid,
+                FileChanges.NONE,
+                true);
     }
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
@@ -115,7 +156,7 @@ public record Replacement(
 
     /** Whether it is a merge or may be a repeat, so that the table's trail must tell what it does to the edits. */
     public boolean leavesTraces() {
-        return merged != null || FileChanges.NONE.equals(changes);
+        return merged != null || isLastAgain || FileChanges.NONE.equals(changes);
     }
 
     /** Its file's, before later merges were put in. */

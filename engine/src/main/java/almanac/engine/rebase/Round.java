@@ -6,6 +6,7 @@ import almanac.engine.admit.Charge;
 import almanac.engine.cluster.Weighed;
 import almanac.engine.core.Settings;
 import almanac.engine.node.Node;
+import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
@@ -94,7 +95,7 @@ record Round(
     }
 
     int partitionBits(Settings.Sizes sizes) {
-        int forBytes = Slice.bitsToSplit(Run.bytes(walked()), sizes.runFileBytes() / PARTITION_SHARE);
+        int forBytes = Slice.bitsToSplit(widenedBytes(), sizes.runFileBytes() / PARTITION_SHARE);
         return Math.clamp(forBytes, fewestBits(), sliceBits(sizes));
     }
 
@@ -128,8 +129,10 @@ record Round(
         return leastBits == 0 && readableBytes(table, replacement) <= 2L * sizes.smallUploadBytes();
     }
 
+    /** With the table's entries as wide as the upload makes them. */
     static long readableBytes(Table table, Replacement replacement) {
         return table.bytes()
+                + entriesOf(table.snapshot().edits()) * growthBytes(table, replacement)
                 + replacement.file().bytes()
                 + Run.bytes(table.base().notes())
                 + Run.bytes(replacement.carried());
@@ -256,7 +259,8 @@ record Round(
 
     private int sliceBits(Settings.Sizes sizes) {
         int forEntries = Slice.bitsFor(Run.layers(walked()), sizes.sliceBytes());
-        int forRows = Slice.bitsToSplit(keyedRowBytes(), sizes.runFileBytes() / PARTITION_SHARE);
+        int forRows =
+                Slice.bitsToSplit(Math.max(keyedRowBytes(), widenedBytes()), sizes.runFileBytes() / PARTITION_SHARE);
         return Math.max(fewestBits(), Math.max(forEntries, forRows));
     }
 
@@ -278,8 +282,28 @@ record Round(
         return Math.max(leastBits, Math.min(FEW_PARTITIONS_BITS, Slice.bitsToSplit(walkedRows(), FEW_ENTRIES)));
     }
 
+    /** What it walks, in the upload's columns. */
+    private long widenedBytes() {
+        return Run.bytes(walked()) + walkedRows() * growthBytes(table, replacement);
+    }
+
+    /** For each entry, by the upload's new columns. */
+    private static int growthBytes(Table table, Replacement replacement) {
+        if (!table.exists() || table.schema().equals(replacement.schema())) {
+            return 0;
+        }
+        return EntryBytes.growthBytes(replacement
+                .schema()
+                .missingFrom(table.schema().renamed(replacement.renames()).columns())
+                .size());
+    }
+
     private long walkedRows() {
-        return walked().stream()
+        return entriesOf(walked());
+    }
+
+    private static long entriesOf(List<Run> runs) {
+        return runs.stream()
                 .mapToLong(run -> run.inserts().rows() + run.deletes().rows())
                 .sum();
     }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an undo from taking back what came after its upload. An edit that a repeat has settled is held again, since the file that
- * had its value goes. An edit that a merge has ended stays so, since the merge's row stays. Tasks only.
+ * had its value goes. An edit that a merge has ended stays so, since the merge's row stays,
+ * unless the merge could settle it only because the upload had agreed with it. Tasks only.
  */
 final class Undoing {
     private final Node node;
@@ -84,10 +85,9 @@ final class Undoing {
         FileLayer file = replacement.file();
         List<byte @Nullable []> rows =
                 keys.rowsIn(file.withDifferences(Overlaid.beneath(file.differences(), overlaid.differences())));
-        Terms standing =
-                new Terms(terms.base(), Terms.Earlier.STAND, Terms.OnClash.EDIT, Long.MAX_VALUE / 2, terms.nowMillis());
-        RebaseRule rule = new RebaseRule(
-                replacement.schema(), replacement.schema(), standing, replacement.presumed(), replacement.presumed());
+        RebaseRule rule = standing(Long.MAX_VALUE / 2);
+        // Its own file again settles at once just the places that it had agreed with.
+        RebaseRule again = standing(0);
         int[] back = new int[sources.length];
         IntStream.range(0, sources.length).forEach(cell -> back[sources[cell]] = cell);
         node.compute(() -> {
@@ -97,8 +97,11 @@ final class Undoing {
                 Entry restored = requireNonNull(all.get(positions[index])).entry(tableCells, row);
                 Value stored = held.get(index);
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
+                ValueAt own = at(rows.get(index));
+                again.meet(ValueAt.of(restored.encode()), ValueAt.of(notes.get(index)), own, own, none, none);
+                Entry unagreed = again.entry().toValue().entry(tableCells, row);
                 Entry left = traces.get(index)
-                        .leftOf(restored.moved(back), terms.base(), now)
+                        .leftOf(restored.moved(back), unagreed.moved(back), terms.base(), now)
                         .moved(sources);
                 rule.meet(
                         ValueAt.of(left.encode()),
@@ -112,6 +115,13 @@ final class Undoing {
             }
             return true;
         });
+    }
+
+    private RebaseRule standing(long settleMillis) {
+        Terms standing =
+                new Terms(terms.base(), Terms.Earlier.STAND, Terms.OnClash.EDIT, settleMillis, terms.nowMillis());
+        return new RebaseRule(
+                replacement.schema(), replacement.schema(), standing, replacement.presumed(), replacement.presumed());
     }
 
     /** How many of them a purge had taken out of the file that comes back. */

@@ -1,6 +1,5 @@
 package almanac.engine.tenant;
 
-import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Table;
 import java.util.EnumMap;
 import java.util.Map;
@@ -18,10 +17,18 @@ public enum Growth {
         if (!hadPointer && after.version() == 0) {
             amounts.put(NAMES, 1L);
         }
-        Commit.Kind kind = after.snapshot().commit().kind();
-        if (after.version() > before.version() && (kind == Commit.Kind.CREATE || kind == Commit.Kind.REPLACE)) {
-            amounts.put(TABLES, before.exists() ? 0L : 1L);
-            amounts.put(BYTES, after.base().file().bytes() - before.bytes());
+        if (after.version() > before.version()) {
+            amounts.putAll(
+                    switch (after.snapshot().commit().kind()) {
+                        case CREATE, REPLACE ->
+                            Map.of(
+                                    TABLES,
+                                    before.exists() ? 0L : 1L,
+                                    BYTES,
+                                    after.base().file().bytes() - before.bytes());
+                        case COLUMNS -> Map.of(BYTES, after.bytes() - before.bytes());
+                        case EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
+                    });
         }
         amounts.values().removeIf(amount -> amount <= 0);
         return amounts;

@@ -11,6 +11,7 @@ import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.format.cells.InertCells;
+import almanac.format.cells.Names;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
@@ -18,9 +19,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One file on its way into the parser. Nothing is read until it is asked for. */
@@ -57,16 +61,26 @@ final class Intake implements AutoCloseable {
         }
         List<String> columns = tableColumns(upload);
         List<String> names = new ArrayList<>(header);
+        Names sent = Names.of(header);
+        // By position, the folded names that are not the table's.
+        SortedMap<Integer, String> unknown = new TreeMap<>();
+        IntStream.range(0, header.size())
+                .filter(at -> Schema.indexOf(columns, header.get(at)) < 0)
+                .forEach(at -> unknown.put(at, Schema.fold(header.get(at))));
         for (String column : columns) {
-            boolean runsOn = column.equals(columns.getFirst());
-            for (int at = 0; at < names.size() && Schema.indexOf(names, column) < 0; at++) {
-                String name = names.get(at);
-                if (Schema.indexOf(columns, name) < 0
-                        && InertCells.standsFor(Schema.fold(name), Schema.fold(column), runsOn)) {
-                    spelled.put(column, name);
-                    names.set(at, column);
-                }
+            if (sent.find(column) >= 0) {
+                continue;
             }
+            boolean runsOn = column.equals(columns.getFirst());
+            String folded = Schema.fold(column);
+            unknown.entrySet().stream()
+                    .filter(name -> InertCells.standsFor(name.getValue(), folded, runsOn))
+                    .map(Map.Entry::getKey)
+                    .findFirst()
+                    .ifPresent(at -> {
+                        unknown.remove(at);
+                        spelled.put(column, names.set(at, column));
+                    });
         }
         return names;
     }

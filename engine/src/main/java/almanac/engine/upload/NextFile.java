@@ -16,6 +16,7 @@ import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Fold;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
@@ -34,6 +35,7 @@ import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
 import almanac.format.rows.RowSet;
 import almanac.format.rule.Notes;
+import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -83,6 +85,14 @@ final class NextFile {
             case UploadPlan.Merge _ ->
                 building(table -> {
                     Schema wide = upload.columns().widened(table, schema);
+                    if (upload.columns().haveRulesMoved(table)) {
+                        Rechecking.require(
+                                node,
+                                fresh,
+                                schema,
+                                upload.columns().stored(schema),
+                                upload.columns().rules(table));
+                    }
                     return merged(
                             table,
                             upload.columns().stored(wide),
@@ -180,6 +190,9 @@ final class NextFile {
         while (earlier.widenedAt() > upload.base() && !earlier.schema().equals(schema)) {
             earlier = new History(node).recorded(earlier, earlier.widenedAt() - 1);
             if (earlier == null) {
+                earlier = Origin.tableAtBase(node, upload, table);
+            }
+            if (earlier == null) {
                 throw ErrorCode.UPLOAD_CLOSED.because(
                         "Columns were added long after the upload's parts came. Start a new one.");
             }
@@ -240,19 +253,27 @@ final class NextFile {
     }
 
     /** Takes on another version's rows, with these columns and those that were added since the upload's base. */
-    Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> columns) {
+    Replacement borrow(Table source, List<String> columns) {
         return building(table -> {
-            Schema asked = source.schema().plus(columns);
-            Schema wide = asked.plus(upload.columns().lacking(table, asked.columns()));
-            return wide.equals(source.schema())
-                    ? shared(source, renames.apply(table))
-                    : widened(source, renames.apply(table), wide);
+            ColumnHistory history = table.lineage().columns();
+            if (!history.reaches(source.version())) {
+                throw ErrorCode.VERSION_EXPIRED.because(
+                        "The table no longer knows what became of the columns of version " + source.version()
+                                + ". Export that version, and upload it.");
+            }
+            List<Rename> renames =
+                    table.exists() ? history.backTo(source.version(), source.schema(), table.schema()) : List.of();
+            Schema wide =
+                    upload.columns().withAdded(table, renames, source.schema().plus(columns));
+            return wide.equals(source.schema()) ? shared(source, renames) : widened(source, renames, wide);
         });
     }
 
     private Replacement widened(Table source, List<Rename> renames, Schema wide) {
         Widening widening = widening(source, source.schema(), wide);
         FileLayer own = source.base().file();
+        int cells = source.schema().cellCount();
+        int more = wide.cellCount() - cells;
         FileLayer file;
         if (own.hasRowFiles()) {
             checkRoom(own.bytes());
@@ -262,25 +283,29 @@ final class NextFile {
             file = new FileLayer(
                     FileSet.EMPTY,
                     rows,
-                    mapped(FileLayer.layersOf(own.differences()), source, widening::of),
+                    mapped(FileLayer.layersOf(own.differences()), source, more, widening::of),
                     own.rows(),
                     own.endsWithLineBreak());
         } else {
             file = whole(widening.of(own.layers(), writer()), own.endsWithLineBreak());
         }
-        int cells = source.schema().cellCount();
-        int more = wide.cellCount() - cells;
+        List<Run> carried = mapped(
+                Run.layers(source.snapshot().edits()),
+                source,
+                EntryBytes.growthBytes(more),
+                entry -> EntryBytes.widened(entry, cells, more));
+        checkRoom(file.bytes() + Run.bytes(carried));
         return restoring(
                 source,
                 wide,
                 renames,
                 file.withErasedRows(own.erasedRows()),
-                mapped(Run.layers(source.snapshot().edits()), source, entry -> EntryBytes.widened(entry, cells, more)),
-                mapped(Run.layers(source.base().notes()), source, notes -> Notes.widened(notes, more)));
+                carried,
+                mapped(Run.layers(source.base().notes()), source, more, notes -> Notes.widened(notes, more)));
     }
 
-    private List<Run> mapped(List<Layer> layers, Table source, UnaryOperator<Value> change) {
-        Run run = Compactor.map(node, layers, source.hash(), objects::writer, change);
+    private List<Run> mapped(List<Layer> layers, Table source, int growthBytes, UnaryOperator<Value> change) {
+        Run run = Compactor.map(node, layers, source.hash(), objects::writer, growthBytes, change);
         return run.isEmpty() ? List.of() : List.of(run);
     }
 
@@ -344,8 +369,11 @@ final class NextFile {
         }
     }
 
+    /** A restore and an undo always go on, also if they must write their rows anew. */
     private void checkRoom(long bytes) {
-        if (bytes > workshop.quotas().roomFor(upload.table())) {
+        if (upload.kind() != Upload.Kind.RESTORE
+                && upload.kind() != Upload.Kind.UNDO
+                && bytes > workshop.quotas().roomFor(upload.table())) {
             throw workshop.quotas().noRoom(upload.table());
         }
     }

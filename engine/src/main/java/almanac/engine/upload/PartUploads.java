@@ -433,7 +433,7 @@ public final class PartUploads {
         if (upload == null || !upload.resumable() || upload.progress().state() != Upload.State.OPEN) {
             throw ErrorCode.UPLOAD_CLOSED.because("The upload takes no more parts. Start a new one.");
         }
-        return record;
+        return log.withOrigin(record);
     }
 
     private void checkParts(long id, int parts) {

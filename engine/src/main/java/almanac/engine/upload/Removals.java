@@ -8,6 +8,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadChecks;
 import almanac.engine.rebase.Replacement;
@@ -96,7 +97,7 @@ record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryO
             return 0;
         }
         return History.unlessExpired(node, upload.table(), () -> {
-            Table then = new History(node).recorded(table, upload.base());
+            Table then = Origin.tableAtBase(node, upload, table);
             if (then == null) {
                 throw upload.checks().expired();
             }

@@ -26,11 +26,13 @@ import almanac.engine.history.History;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
+import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.protocol.Writes;
 import almanac.engine.rebase.Rebased;
@@ -227,7 +229,20 @@ public final class UploadLog {
         throw notFound();
     }
 
-    <T> T run(Versioned<Upload> record, Function<UploadWorkflow, T> attempt) {
+    /** Release 0.2.0 recorded no {@link Origin}, so a replace that it opened takes that from the history. */
+    Versioned<Upload> withOrigin(Versioned<Upload> record) {
+        Upload upload = record.get();
+        return upload.origin() != null || !(upload.plan() instanceof UploadPlan.Replace)
+                ? record
+                : new Versioned<>(
+                        Upload.FAMILY,
+                        record.name(),
+                        record.generation(),
+                        upload.startingFrom(Origin.find(upload, node.table(upload.table()), history)));
+    }
+
+    <T> T run(Versioned<Upload> stored, Function<UploadWorkflow, T> attempt) {
+        Versioned<Upload> record = withOrigin(stored);
         // The first attempt at a commit carries on with what the parts have staged and opened.
         Arrivals known =
                 Objects.requireNonNullElseGet(arrivals.remove(record.get().id()), () -> newArrivals(record));

@@ -18,6 +18,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.history.EditTags;
+import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
@@ -39,7 +40,6 @@ import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.Sameness;
 import almanac.engine.storage.Damage;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
@@ -49,7 +49,6 @@ import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,8 +179,8 @@ final class UploadWorkflow {
     }
 
     /** In place of a file, another version's rows. */
-    Replacement borrow(Table source, Function<Table, List<Rename>> renames, List<String> moreColumns) {
-        return next.borrow(source, renames, moreColumns);
+    Replacement borrow(Table source, List<String> moreColumns) {
+        return next.borrow(source, moreColumns);
     }
 
     /** In place of a file, no rows. */
@@ -281,10 +280,9 @@ final class UploadWorkflow {
         Replacement file = catchUp.fileAt(table, work);
         if (upload.plan().commits()
                 && file.changes() == null
-                && !new NextShards(node, upload).areAskedToChange()
                 && Sameness.holds(node, upload.table(), table, file)
                 && node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) == null) {
-            file = file.unchanged();
+            file = new NextShards(node, upload).areAskedToChange() ? file.lastAgain() : file.unchanged();
         }
         file = WholeFileChanges.counted(node, workshop.local(), upload, table, file, /* areNeeded= */ false);
         upload.checks().checkGuards(table, file);
@@ -312,7 +310,7 @@ final class UploadWorkflow {
                 .explaining(
                         upload.table(),
                         () -> Comparison.of(node, workshop.local(), before, work.replacement(), edits, null));
-        UploadResult result = UploadResult.of(upload, work.table().version(), work, preview);
+        UploadResult result = UploadResult.of(upload, work.table().version(), work, preview, new History(node));
         return close(result.end(Upload.State.ABORTED, work.rebased(), digest));
     }
 

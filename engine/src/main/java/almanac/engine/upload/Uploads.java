@@ -31,7 +31,6 @@ import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Replacement;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
@@ -192,7 +191,7 @@ public final class Uploads {
                 }
             }
             KeyChoice.checkColumns(current.schema().plus(names).columns());
-            return bringBack(workflow, workflow.upload().base(), _ -> List.of(), names);
+            return bringBack(workflow, workflow.upload().base(), names);
         };
         try (MergePause pause = new MergePause(node, table)) {
             pause.begin();
@@ -293,10 +292,9 @@ public final class Uploads {
     }
 
     private UploadResult restore(TableName table, Request request, Restore restore) {
-        Upload draft = restore.undo() == 0
-                ? log.draft(table, Upload.Kind.RESTORE, request, restore.options())
-                        .restoring(restore.version())
-                : log.draft(table, Upload.Kind.UNDO, request, restore.options());
+        Upload draft = log.draft(
+                        table, restore.undo() == 0 ? Upload.Kind.RESTORE : Upload.Kind.UNDO, request, restore.options())
+                .restoring(restore.version());
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
             workflow.upload().checks().checkOpening(current, history);
@@ -304,24 +302,17 @@ public final class Uploads {
                 // The upload made the table, so only the edits since are left.
                 return workflow.stageAndCommit(workflow.empty(), List.of());
             }
-            Tenure tenure = current.lineage().tenure();
-            boolean takesRenamesBack = restore.undo() != 0 && tenure.version() > restore.version();
-            return bringBack(
-                    workflow,
-                    restore.version(),
-                    now -> takesRenamesBack ? Rename.undoing(tenure.renames(), now.schema()) : List.of(),
-                    List.of());
+            return bringBack(workflow, restore.version(), List.of());
         };
         return attempt(draft, () -> null, work).orThrow();
     }
 
-    private Outcome bringBack(
-            UploadWorkflow workflow, long version, Function<Table, List<Rename>> renames, List<String> moreColumns) {
+    private Outcome bringBack(UploadWorkflow workflow, long version, List<String> moreColumns) {
         TableName table = workflow.upload().table();
         try (History.Pinned source = history.pin(table, version)) {
             history.checkFile(table, version);
             Replacement borrowed =
-                    history.explaining(table, version, () -> workflow.borrow(source.table(), renames, moreColumns));
+                    history.explaining(table, version, () -> workflow.borrow(source.table(), moreColumns));
             return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
         }
     }

@@ -17,11 +17,12 @@ import almanac.format.rows.Packing;
 import almanac.format.rows.RowFile;
 import almanac.format.rows.RowPacker;
 import almanac.format.rows.RowSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
-/** Writes rows again with more columns, whose cells are empty. The others keep their order. Tasks only. */
+/** Writes rows again with more columns, whose cells are empty. Each of the others goes to the column of its name. Tasks only. */
 final class Widening {
     private static final int FILES_AT_ONCE = 4;
 
@@ -30,19 +31,18 @@ final class Widening {
     private final KeyHash hash;
     private final Packing packing;
 
-    /** For each of the wide row's cells, whether it is new. */
-    private final boolean[] isNew;
+    /** For each of the wide row's cells, its position in the narrow one, or -1 if it is new. */
+    private final int[] sources;
+
+    private final int narrowCells;
 
     Widening(Node node, String tenant, KeyHash hash, Schema narrow, Schema wide) {
         this.node = node;
         this.tenant = tenant;
         this.hash = hash;
         this.packing = new Packing(hash);
-        List<String> names = wide.cellNames();
-        this.isNew = new boolean[names.size()];
-        for (int cell = 0; cell < isNew.length; cell++) {
-            isNew[cell] = Schema.indexOf(narrow.columns(), names.get(cell)) < 0;
-        }
+        this.sources = wide.cellsIn(narrow);
+        this.narrowCells = narrow.cellCount();
     }
 
     /** In their order, with any duplicates. It closes the writer. */
@@ -113,10 +113,12 @@ final class Widening {
     }
 
     private byte[] cells(byte[] narrow) {
-        Encoder out = new Encoder(narrow.length + isNew.length);
+        Encoder out = new Encoder(narrow.length + sources.length);
         Decoder in = new Decoder(narrow);
-        for (boolean isEmpty : isNew) {
-            long span = isEmpty ? Span.of(0, 0) : in.span();
+        long[] spans = new long[narrowCells];
+        Arrays.setAll(spans, _ -> in.span());
+        for (int source : sources) {
+            long span = source < 0 ? Span.of(0, 0) : spans[source];
             out.number(Span.length(span)).raw(narrow, Span.start(span), Span.length(span));
         }
         return out.toBytes();

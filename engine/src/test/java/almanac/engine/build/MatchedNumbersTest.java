@@ -13,7 +13,7 @@ class MatchedNumbersTest {
     void stretchesThatTouchOverlapOrCrossContainersMakeTheirBitmap(long least) {
         SplittableRandom random = new SplittableRandom(least);
         for (int count = 0; count < 200; count++) {
-            MatchedNumbers numbers = new MatchedNumbers();
+            MatchedNumbers numbers = new MatchedNumbers(true);
             RoaringBitmap expected = new RoaringBitmap();
             for (int stretch = 0; stretch < count; stretch++) {
                 long first = (least + random.nextInt(400_000)) & -1L << random.nextInt(17);

@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Settings;
+import almanac.engine.history.History;
+import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.keyed.Run;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -170,6 +176,38 @@ class AddedColumnsTest {
 
             int merged = scene.outside.await(feed);
             assertThat(scene.rows()).contains("fed," + merged + ",");
+        });
+    }
+
+    /** A file of a run is made in memory, so its size shows whether the work was cut by what the edits become. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void editsThatManyColumnsWidenAreWrittenInPieces(boolean byFile) {
+        Settings.Sizes sizes =
+                new Settings.Sizes(100, 100, 8000, 32_000, hasRowFiles ? 100 : 32_000, 32_000, 200_000, 20);
+        Scene.withSizes(sizes, 50, scene -> {
+            scene.auditor.stop();
+            scene.replace("", file("id,a", "old"));
+            List<Edit> puts = IntStream.range(0, 500)
+                    .mapToObj(row -> Edit.of(Edit.Op.PUT, "own" + row, Map.of()))
+                    .toList();
+            scene.call(engine -> Scene.edit(engine, TABLE, new Caller("", "puts"), puts));
+            List<String> names =
+                    IntStream.range(0, 200).mapToObj(column -> "c" + column).toList();
+
+            if (byFile) {
+                scene.replace(
+                        "allow_schema_change=true&allow_shrink=true",
+                        "id,a," + String.join(",", names),
+                        "k0,1" + ",".repeat(names.size()));
+            } else {
+                ColumnChangesTest.add(scene, names.toArray(String[]::new));
+            }
+
+            List<Run> runs = scene.call(engine ->
+                    new History(engine.node()).latest(TABLE).snapshot().edits());
+            assertThat(Run.bytes(runs)).isGreaterThan(5L * sizes.runFileBytes());
+            assertThat(runs).flatMap(Run::files).allMatch(file -> file.length() <= sizes.runFileBytes());
         });
     }
 

@@ -33,8 +33,8 @@ final class Ask {
         }
     }
 
-    /** The terms on which an upload was opened. */
-    record Opening(long upload, long base, boolean overwrite, EditPolicy policy) {}
+    /** The terms on which an upload was opened, and the version at its first try. */
+    record Opening(long upload, long base, long openedAt, boolean overwrite, EditPolicy policy) {}
 
     final Ledger ledger;
     final Binding binding;
@@ -121,10 +121,10 @@ final class Ask {
     }
 
     /** How it is opened on a table with these settings. */
-    Opening opening(long upload, long base, Placement settings) {
+    Opening opening(long upload, long base, long openedAt, Placement settings) {
         boolean overwrite = Objects.requireNonNullElse(options().overwriteEdits(), settings.overwriteEdits());
         EditPolicy own = new EditPolicy(rule().onClash(), null, rule().allowShrink());
-        return new Opening(upload, base, overwrite, own.or(settings.policy()));
+        return new Opening(upload, base, openedAt, overwrite, own.or(settings.policy()));
     }
 
     @Override

@@ -205,7 +205,13 @@ final class Auditor {
         } else if (binding.base == null && !options.dryRun()) {
             binding.base = upload.base();
         }
-        ask.openings.add(ask.opening(upload.id(), upload.base(), ask.ledger.settings));
+        long now = ask.ledger.now().version();
+        long openedAt =
+                upload.origin() == null ? now : upload.origin().opening().first();
+        assertThat(openedAt)
+                .as("the version at the opening of %s", ask)
+                .isBetween(upload.resumable() ? now : ask.ledger.versionAt(binding.sinceMillis), now);
+        ask.openings.add(ask.opening(upload.id(), upload.base(), openedAt, ask.ledger.settings));
     }
 
     /** A small file's upload never has a record. Its base is in its outcome. */
@@ -441,10 +447,11 @@ final class Auditor {
         ask.commits.add(snapshot.version());
         List<Edit> edits = steps.stream().map(Batch.Step::edit).toList();
         ledger.lastEdits.add(snapshot.version(), ask, edits);
-        Map<String, String> renames = replaced == null ? Map.of() : ask.renames();
+
         long since =
                 Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
-        ledger.add(new Ledger.Step(next, commit.kind(), edits, replaced, renames, cluster.world.nowMillis(), since));
+        ledger.add(new Ledger.Step(
+                next, commit.kind(), edits, replaced, ledger.idsAfter(ask, next), cluster.world.nowMillis(), since));
     }
 
     /** Once its pointer says that no deadline is left. */
@@ -489,7 +496,7 @@ final class Auditor {
                 commit.kind(),
                 new Batch(clears).edits(),
                 null,
-                Map.of(),
+                ledger.stepOf(ledger.now().version()).ids(),
                 cluster.world.nowMillis(),
                 ledger.stepOf(ledger.now().version()).sinceMillis()));
     }

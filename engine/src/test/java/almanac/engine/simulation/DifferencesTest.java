@@ -21,7 +21,6 @@ import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -200,7 +199,7 @@ class DifferencesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"k6,merged,", "k6,,true"})
+    @ValueSource(strings = {"k6,merged,", "k6,,true", "k6,other,"})
     void mergeOfAKeyDoesNotHideItsDifferingRows(String merged) {
         Scene.nightly(scene -> assertRefused(
                 ErrorCode.DUPLICATE_KEY, () -> sendAgainBeforeMerges(scene, "k6,other", merged, "k7,later,")));
@@ -222,11 +221,59 @@ class DifferencesTest {
         });
     }
 
-    @Test
-    @KnownBug("duplicate-behind-a-merge")
-    void mergeThatBringsOneOfAKeysDifferingRowsDoesNotHideTheOther() {
+    /** With many new rows, the file is stored whole. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, ROWS})
+    void mergeThatBringsOneOfAKeysDifferingRowsDoesNotHideTheOther(int newRows) {
         Scene.nightly(scene ->
-                assertRefused(ErrorCode.DUPLICATE_KEY, () -> sendAgainBeforeMerges(scene, "k6,other", "k6,other,")));
+                assertRefused(ErrorCode.DUPLICATE_KEY, () -> sendAroundAMerge(scene, VALUE, "other", newRows)));
+        Scene.nightly(scene ->
+                assertRefused(ErrorCode.DUPLICATE_KEY, () -> sendAroundAMerge(scene, "other", VALUE, newRows)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, ROWS})
+    void rowThatIsSentTwiceIsNoDuplicateWhicheverSideOfAMergeItRepeats(int newRows) {
+        Scene.nightly(scene -> sendAroundAMerge(scene, VALUE, VALUE, newRows));
+        Scene.nightly(scene -> sendAroundAMerge(scene, "other", "other", newRows));
+    }
+
+    @Test
+    void comparedPartsOutlastTheHistoryOfAColumnThatIsAddedMeanwhile() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.set(6, "k6,changed");
+            scene.auditor.stop();
+            long id = open(scene);
+            putPart(scene, id, 1, rows.stream());
+            ColumnChangesTest.add(scene, "b");
+            LastingDeletionsTest.ageAndMerge(scene);
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+
+            assertThat(commit(scene, id, 1).rows()).isEqualTo(ROWS);
+
+            assertThat(scene.rows()).contains("k5," + VALUE + ",", "k6,changed,");
+        });
+    }
+
+    /** Between its two rows of a key, a merge changes that key to {@code other}. Its base then leaves the history. */
+    private static void sendAroundAMerge(Scene scene, String before, String after, int newRows) {
+        List<String> rows = first(scene, ROWS);
+        rows.set(6, "k6," + before);
+        scene.auditor.stop();
+        long id = open(scene);
+        putPart(
+                scene,
+                id,
+                1,
+                Stream.concat(rows.stream(), IntStream.range(0, newRows).mapToObj(row -> "new" + row + "," + VALUE)));
+        scene.replace("mode=merge", "id,a", "k6,other");
+        scene.outside.sleep(200);
+        putPart(scene, id, 2, Stream.of("k6," + after));
+        scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+        UploadResult result = commit(scene, id, 2);
+        assertThat(result.rows()).isEqualTo(ROWS + newRows);
+        assertThat(scene.rows()).contains("k6,other").hasSize(ROWS + newRows);
     }
 
     private static void sendAgainBeforeMerges(Scene scene, String again, String... merged) {

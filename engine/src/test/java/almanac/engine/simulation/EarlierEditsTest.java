@@ -11,6 +11,7 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.reference.Count;
+import almanac.reference.KnownBug;
 import almanac.reference.RuleCase;
 import java.util.Collection;
 import java.util.List;
@@ -141,6 +142,21 @@ class EarlierEditsTest {
             assertThat(settling.edits().settled()).isEqualTo(2);
             scene.undo(settling);
             assertThat(scene.rows()).containsExactly("added,saved", "changed,saved", "same,saved");
+        });
+    }
+
+    @Test
+    @KnownBug("edit-that-repeats-an-odd-file")
+    void oddFileCostsNoEditThatFirstRepeatsItBetweenItsSendings() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,usual");
+            scene.replace("", "id,a", "k,saved");
+            scene.put("k", "a=saved");
+            scene.replace("", "id,a", "k,saved");
+
+            scene.replace("", "id,a", "k,usual");
+
+            assertThat(scene.rows()).containsExactly("k,saved");
         });
     }
 

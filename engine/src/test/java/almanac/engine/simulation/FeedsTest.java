@@ -226,6 +226,23 @@ class FeedsTest {
     }
 
     @Test
+    void undoBringsBackAnEditThatAMergeSettledOnlySinceTheWrongFileAgreed() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "owed,old", "agreedBefore,old", "agreedByAMerge,old");
+            Stream.of("owed", "agreedBefore", "agreedByAMerge").forEach(key -> scene.patch(key, "a=mine"));
+            scene.replace(MERGE, "id,a", "agreedBefore,mine");
+            UploadResult wrong = scene.replace("", "id,a", "owed,mine", "agreedBefore,mine", "agreedByAMerge,mine");
+            scene.replace(MERGE, "id,a", "agreedByAMerge,mine");
+            scene.replace(MERGE, "id,a", "owed,new", "agreedBefore,new", "agreedByAMerge,new");
+            IntStream.range(0, 20).forEach(_ -> scene.replace(MERGE, "id,a", "owed,newer"));
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).containsExactly("agreedBefore,new", "agreedByAMerge,new", "owed,mine");
+        });
+    }
+
+    @Test
     void undoKeepsAnEditWhosePlaceAMergeHadMetBeforeIt() {
         Scene.small(scene -> {
             scene.replace("", "id,a", "k,file");

@@ -248,6 +248,21 @@ class HandEditsTest {
     }
 
     @Test
+    void norAreThoseThatAnOverwritingUploadAgreedWith() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.put("k2", "a=2", "b=2");
+            scene.delete("k1");
+            scene.replace("", FILE);
+            scene.replace("overwrite_edits=true", "id,a,b", "k2,2,2", "k3,3,3");
+
+            scene.replace(asEdits, "id,a,b", "k1,mine,1", "k3,3,3");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,1", "k3,3,3");
+        });
+    }
+
+    @Test
     void rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared() {
         assertIsSavedAfter(scene -> {
             scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");

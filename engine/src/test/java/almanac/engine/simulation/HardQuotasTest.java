@@ -15,11 +15,15 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HardQuotasTest {
@@ -54,6 +58,45 @@ class HardQuotasTest {
 
             assertThat(usage(scene).bytes()).isEqualTo(4 * each);
         });
+    }
+
+    @Test
+    void columnsThatAreAddedAtOnceStayWithinTheQuotaOfBytes() {
+        Scene.small(scene -> {
+            IntStream.range(0, 8).forEach(name -> scene.send(scene.upload(named(name), "", Scene.file(200, "1"))));
+            scene.auditor.stop();
+            long narrow = usage(scene).bytes();
+            scene.outside.await(addColumns(scene, 0));
+            long each = usage(scene).bytes() - narrow;
+            limit(scene, Limit.STORAGE_BYTES, narrow + 3 * each + each / 2);
+
+            FairnessTest.all(7, name -> addColumns(scene, name + 1));
+            scene.outside.sleep(5000);
+
+            assertThat(usage(scene).bytes()).isEqualTo(narrow + 3 * each);
+        });
+    }
+
+    @Test
+    void undoThatKeepsAnAddedColumnGoesOnPastTheQuota() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", Scene.file(200, "1"));
+            UploadResult wrong = scene.replace("", Scene.file(200, "2"));
+            ColumnChangesTest.add(scene, "b");
+            limit(scene, Limit.STORAGE_BYTES, 100);
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).contains("k0,1,");
+        });
+    }
+
+    private static CompletableFuture<Long> addColumns(Scene scene, int table) {
+        List<String> names =
+                IntStream.range(0, 50).mapToObj(column -> "c" + column).toList();
+        return scene.front.serve(
+                engine -> engine.builder().uploads().addColumns(named(table), new Caller("", "add"), names));
     }
 
     @Test

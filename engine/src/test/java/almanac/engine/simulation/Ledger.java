@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The one history of a table, as the model has it. */
@@ -40,7 +39,7 @@ final class Ledger {
             Commit.Kind kind,
             List<Edit> edits,
             Replaced replaced,
-            Map<String, String> renames,
+            ColumnIds ids,
             long atMillis,
             long sinceMillis) {}
 
@@ -64,7 +63,7 @@ final class Ledger {
     private final Cluster cluster;
     private final NavigableSet<Integer> purgedSteps = new TreeSet<>();
     private final List<Step> steps =
-            new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, Map.of(), 0, 0)));
+            new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, ColumnIds.NONE, 0, 0)));
     private final List<Integer> lastStepOfVersion = new ArrayList<>(List.of(0));
 
     final LastEdits lastEdits = new LastEdits();
@@ -139,7 +138,7 @@ final class Ledger {
     void purge(Model purged) {
         Step last = steps.getLast();
         steps.add(new Step(
-                purged, last.kind(), List.of(), last.replaced(), last.renames(), last.atMillis(), last.sinceMillis()));
+                purged, last.kind(), List.of(), last.replaced(), last.ids(), last.atMillis(), last.sinceMillis()));
         purgedStep = lastStep();
         purgedSteps.add(purgedStep);
         lastStepOfVersion.set((int) purged.version(), purgedStep);
@@ -213,13 +212,19 @@ final class Ledger {
                 || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
         }
-        Map<String, String> renames = renames(ask, base, table);
+        Map<String, String> renames = renames(ask, steps.get(step));
         try {
             table = table.renamed(renames);
         } catch (AlmanacException e) {
             verdict.must().add(e.code());
         }
-        judgeColumns(ask, base, table, verdict);
+        Map<String, Long> added = addedAfter(base, steps.get(step), renames);
+        Set<String> kept = ask.intent instanceof Intent.Restore
+                ? added.keySet()
+                : addedAfter(opening.openedAt(), steps.get(step), renames).keySet().stream()
+                        .filter(column -> !renames.containsValue(column))
+                        .collect(Collectors.toSet());
+        judgeColumns(ask, base, kept, table, verdict);
 
         Model incoming;
         try {
@@ -236,9 +241,13 @@ final class Ledger {
             verdict.must().add(ErrorCode.SOURCE_CHANGED);
         }
         boolean keepsColumns = ask.isUndo() || ask.intent instanceof Intent.Replace;
-        Model sent = keepsColumns ? incoming.widened(addedAfter(base, table)) : incoming;
+        Model sent = keepsColumns ? incoming.widened(kept) : incoming;
         long merges = ask.isMerge() || meanwhile.hasRivalOf(ask) ? 0 : meanwhile.merges();
-        if (merges > 0 && !table.hasShapeOf(sent)) {
+        boolean blanksACell = incoming.columns().stream()
+                .filter(added::containsKey)
+                .anyMatch(column ->
+                        new Meanwhile(steps.subList(lastStepOf(base) + 1, lastStepOf(added.get(column)))).merges() > 0);
+        if (merges > 0 && (blanksACell || !table.hasShapeOf(sent))) {
             verdict.must().add(ErrorCode.CONFLICT);
             return verdict;
         }
@@ -283,14 +292,21 @@ final class Ledger {
                 .orElse("");
     }
 
-    /** The columns that came without a file, between a version and a later table. */
-    private Set<String> addedAfter(long base, Model table) {
-        return LongStream.rangeClosed(base + 1, table.version())
-                .filter(version -> stepOf(version).kind() == Commit.Kind.COLUMNS)
-                .boxed()
-                .flatMap(version -> at(version).columns().stream()
-                        .filter(column -> !at(version - 1).columns().contains(column)))
-                .collect(Collectors.toSet());
+    /** The columns that came without a file, between a version and a later step, by their names after some renames, with their versions. */
+    private Map<String, Long> addedAfter(long base, Step step, Map<String, String> renames) {
+        Map<String, Long> added = new TreeMap<>();
+        for (long version = base + 1; version <= step.table().version(); version++) {
+            for (String column : at(version).columns()) {
+                String name = step.ids().nameOf(stepOf(version).ids().of(column));
+                if (stepOf(version).kind() == Commit.Kind.COLUMNS
+                        && !at(version - 1).columns().contains(column)
+                        && name != null
+                        && step.table().columns().contains(name)) {
+                    added.put(renames.getOrDefault(name, name), version);
+                }
+            }
+        }
+        return added;
     }
 
     /** A merge counts as opened at a purge that it has outlasted, unless it would then end more edits. */
@@ -359,19 +375,32 @@ final class Ledger {
         return verdict;
     }
 
-    /** An undo gives columns their old names back. A new column that has taken such a name goes. */
-    private Map<String, String> renames(Ask ask, long base, Model table) {
-        if (!ask.isUndo()) {
+    private Map<String, String> renames(Ask ask, Step step) {
+        if (!(ask.intent instanceof Intent.Restore restore)) {
             return ask.renames();
         }
-        Map<String, String> back = new TreeMap<>();
-        stepOf(base).renames().forEach((old, given) -> {
-            back.putIfAbsent(old, "new " + old);
-            back.put(given, old);
-        });
-        back.keySet()
-                .removeIf(name -> !name.equals(table.key()) && !table.columns().contains(name));
-        return back;
+        if (restore.version() > step.table().version()) {
+            return Map.of();
+        }
+        Step source = stepOf(restore.version());
+        return step.ids().back(step.table(), source.ids(), source.table());
+    }
+
+    /** Those of the table that a write makes of the present one. */
+    ColumnIds idsAfter(Ask ask, Model next) {
+        Step last = steps.getLast();
+        return switch (ask.intent) {
+            case Intent.Replace _ -> last.ids().renamed(ask.renames()).naming(next);
+            case Intent.Restore restore ->
+                last.ids()
+                        .renamed(renames(ask, last))
+                        .returning(
+                                last.table().renamed(renames(ask, last)),
+                                stepOf(restore.version()).ids(),
+                                at(restore.version()))
+                        .naming(next);
+            default -> last.ids().naming(next);
+        };
     }
 
     private Incoming.Way way(Ask ask, Ask.Opening opening, Model incoming) {
@@ -385,7 +414,7 @@ final class Ledger {
                 (long) (opening.policy().effectiveSettleHours() * Scene.HOUR_MILLIS));
     }
 
-    private void judgeColumns(Ask ask, long base, Model table, Verdict verdict) {
+    private void judgeColumns(Ask ask, long base, Set<String> kept, Model table, Verdict verdict) {
         if (!table.exists()) {
             return;
         }
@@ -394,7 +423,7 @@ final class Ledger {
                     parts.getFirst().header().stream().map(Schema::fold).collect(Collectors.toCollection(TreeSet::new));
             header.remove(key);
             header.remove(Csv.DELETE_COLUMN);
-            header.addAll(addedAfter(base, table));
+            header.addAll(kept);
             if (!key.equals(table.key())) {
                 verdict.must().add(ErrorCode.CONFLICT);
             }

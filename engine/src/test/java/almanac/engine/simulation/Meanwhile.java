@@ -58,7 +58,10 @@ record Meanwhile(List<Ledger.Step> steps) {
 
         List<LateUndo.Later> later = uploads()
                 .map(upload -> new LateUndo.Later(
-                                upload.isMerge ? upload.named : null, upload.before.edited(), upload.meeting.edits())
+                                upload.isMerge ? upload.named : null,
+                                upload.before.edited(),
+                                upload.meeting.edits(),
+                                upload.meeting.settled())
                         .renamed(renames))
                 .toList();
         return new LateUndo(undone, earlier.edited(), later, now.edited());

@@ -5,11 +5,15 @@ import static almanac.engine.simulation.Scene.file;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Request;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.upload.UploadLog;
@@ -39,6 +43,27 @@ class OldOutcomesTest {
 
             assertThat(retry(scene, wrong).version()).isEqualTo(undo.version());
             Scene.assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> retry(scene, first));
+        });
+    }
+
+    @Test
+    void replaceThatWasOpenedWithoutAnOriginTakesInALaterMerge() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            Scene.OpenUpload open = scene.open("", file(3, "2"));
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                catalog.sync();
+                Versioned<Upload> record = catalog.list(Upload.FAMILY, "").getFirst();
+                return catalog.swap(
+                        new Transaction().replace(record, record.get().startingFrom(null)));
+            });
+            scene.replace("mode=merge", "id,a", "k0,merged");
+
+            assertThat(open.finish().previousRows()).isEqualTo(2);
+
+            assertThat(scene.rows()).containsExactly("k0,merged", "k1,2", "k2,2");
         });
     }
 

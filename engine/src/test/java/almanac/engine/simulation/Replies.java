@@ -121,8 +121,8 @@ final class Replies {
             List<Ask.Opening> openings = new ArrayList<>(ask.openings);
             if (openings.isEmpty()) {
                 long version = ledger.since(step).findFirst().orElseThrow().version();
-                openings.add(
-                        ask.opening(0, Objects.requireNonNullElse(ask.options().base(), version), ledger.settings));
+                openings.add(ask.opening(
+                        0, Objects.requireNonNullElse(ask.options().base(), version), version, ledger.settings));
             }
             for (Ask.Opening opening : openings) {
                 Ledger.Verdict verdict = ledger.judge(ask, opening, step);

@@ -393,7 +393,9 @@ final class Scene {
                                 : null,
                         given.containsKey("allow_shrink") ? Boolean.TRUE : null,
                         given.containsKey("expect_rows") ? Long.valueOf(given.get("expect_rows")) : null,
-                        given.containsKey("rename") ? List.of(given.get("rename")) : null,
+                        given.containsKey("rename")
+                                ? List.of(given.get("rename").split(","))
+                                : null,
                         given.containsKey("mode")
                                 ? RuleOptions.Mode.valueOf(given.get("mode").toUpperCase(Locale.ROOT))
                                 : null,

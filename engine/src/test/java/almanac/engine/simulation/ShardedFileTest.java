@@ -35,18 +35,21 @@ import org.junit.jupiter.api.Test;
 /** A file in shards is stored as any other, and each node fetches and reads only its own part of it. */
 class ShardedFileTest {
     @Test
-    void aNumberOfShardsTakesEffectAtTheNextReplaceEvenOfTheSameFile() {
+    void aNumberOfShardsTakesEffectAtTheNextReplaceEvenIfThatIsARepeat() {
         Scene.nightly(scene -> {
-            scene.replace("", file(1000, "first"));
+            scene.replace("", file(1000, "right"));
+            UploadResult first = scene.replace("", file(1000, "first"));
+            scene.patch("k1", "a=patched");
             setShards(scene, 8, 2);
             assertThat(fileOf(scene).shards()).isEqualTo(1);
-            // Its model knows no shards, and would call this file a repeat.
-            scene.auditor.stop();
 
-            scene.replace("", file(1000, "first"));
+            assertThat(scene.replace("", file(1000, "first")).first()).isEqualTo(first.upload());
 
             assertThat(fileOf(scene).shards()).isEqualTo(8);
             assertThat(fileOf(scene).differences()).isEmpty();
+            scene.undo(first);
+            assertThat(scene.rows()).hasSize(1000).contains("k0,right", "k1,patched");
+            scene.settle();
         });
     }
 

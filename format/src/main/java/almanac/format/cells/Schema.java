@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ public record Schema(
     private static final int FILE_FORMAT_VERSION = 1;
 
     public Schema {
-        columns = List.copyOf(columns);
+        columns = Names.of(columns);
         if (kind == null) {
             Objects.checkIndex(keyIndex, columns.size());
         }
@@ -37,31 +39,26 @@ public record Schema(
 
     /** The key's columns are among the others. */
     public static Schema of(List<String> columns, List<String> key, KeyKind.Match match) {
-        List<Integer> positions =
-                key.stream().map(name -> indexOf(columns, name)).toList();
+        Names names = Names.of(columns);
+        List<Integer> positions = key.stream().map(names::find).toList();
         return key.size() == 1 && match == KeyKind.Match.EXACT
-                ? new Schema(columns, positions.getFirst())
-                : new Schema(columns, -1, new KeyKind(positions, match));
+                ? new Schema(names, positions.getFirst())
+                : new Schema(names, -1, new KeyKind(positions, match));
     }
 
     /** The form in which column names compare: letter case and surrounding spaces don't matter. */
     public static String fold(String column) {
-        return column.strip().toLowerCase(Locale.ROOT);
+        return Names.lowered(column.strip());
     }
 
-    /** The position of a name among {@code columns}, compared by {@link #fold}, or -1. */
+    /** The names as they compare, in a set of the caller's own. */
+    public static Set<String> folded(Stream<String> names) {
+        return names.map(Schema::fold).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** The position of a name among {@code columns}, compared by {@link #fold}, or -1. To seek many, pass {@link Names}, as a schema's are. */
     public static int indexOf(List<String> columns, String name) {
-        int exact = columns.indexOf(name);
-        if (exact >= 0) {
-            return exact;
-        }
-        String folded = fold(name);
-        for (int index = 0; index < columns.size(); index++) {
-            if (fold(columns.get(index)).equals(folded)) {
-                return index;
-            }
-        }
-        return -1;
+        return Names.of(columns).find(name);
     }
 
     /** The names of the key's columns, in the key's order. */
@@ -118,7 +115,8 @@ public record Schema(
 
     /** The columns of this schema that aren't among the names. */
     public List<String> missingFrom(List<String> names) {
-        return columns.stream().filter(column -> indexOf(names, column) < 0).toList();
+        Names others = Names.of(names);
+        return columns.stream().filter(column -> others.find(column) < 0).toList();
     }
 
     /** With each column that a rename names under its new name. The renames happen together. */
@@ -136,7 +134,12 @@ public record Schema(
 
     /** The names of the cells, in stored order. */
     public List<String> cellNames() {
-        return cellsOf(columns);
+        return kind == null ? Names.of(columns).without(keyIndex) : columns;
+    }
+
+    /** For each of its cells, the position of its namesake among another schema's, or -1. */
+    public int[] cellsIn(Schema other) {
+        return cellNames().stream().mapToInt(Names.of(other.cellNames())::find).toArray();
     }
 
     /** The cells of a row that has every column. */

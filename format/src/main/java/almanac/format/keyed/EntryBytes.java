@@ -137,6 +137,11 @@ public final class EntryBytes {
         return places.toEntry();
     }
 
+    /** About the most by which an entry grows in a table with so many more cells: each is empty, and has a stamp. */
+    public static int growthBytes(int moreCells) {
+        return 4 * moreCells;
+    }
+
     /** The entry in a table with more cells at its end, which are empty in its file and which no edit holds. */
     public static Value widened(Value value, int cellCount, int moreCells) {
         byte[] stored = value.bytes();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0, the newest version in it, or 0 if that is its run's; the age of {@code mergedAt} plus one, or 0;
- *     then the number of ended places, and for each its place and flags, its edit's version and the age of its end
+ *     then the number of ended places, and for each its place and flags, its edit's version and the age of its end;
+ *     then, unless all are 0, for each of those its {@code namedBefore}. Release 0.3.0-preview wrote none of these
  * </pre>
  *
  * @param mergedAt the last merge that named the key, or 0
@@ -42,8 +43,24 @@ public record Trace(long mergedAt, List<Ended> ended) {
     private static final int SETTLED = 4;
     private static final int FLAG_BITS = 3;
 
-    /** @param version that of the edit */
-    public record Ended(int place, long version, long endedAt, boolean isDeletion, boolean byMerge, boolean settled) {}
+    /**
+     * @param version that of the edit
+     * @param namedBefore if a merge settled it, the last earlier merge that named the key. Otherwise, or if there is none, 0
+     */
+    public record Ended(
+            int place,
+            long version,
+            long endedAt,
+            boolean isDeletion,
+            boolean byMerge,
+            boolean settled,
+            long namedBefore) {
+        private Ended after(long mergedAt) {
+            return byMerge && settled && namedBefore == 0 && mergedAt < endedAt
+                    ? new Ended(place, version, endedAt, isDeletion, true, true, mergedAt)
+                    : this;
+        }
+    }
 
     /** Of the edits after a version that the rule's last meeting took from an entry. Null if there are none. */
     public static @Nullable Value ofMeeting(RebaseRule rule, Entry before, long after, boolean isMerge) {
@@ -56,7 +73,8 @@ public record Trace(long mergedAt, List<Ended> ended) {
                         PENDING,
                         before.presence() == Presence.ABSENT,
                         isMerge,
-                        !rule.ends(place)))
+                        !rule.ends(place),
+                        0))
                 .toList();
         return ended.isEmpty() ? null : new Trace(0, ended).encode();
     }
@@ -64,7 +82,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
     /** An edit ends once. A later merge claims it too if one of its early rounds came before that end. */
     public Trace then(Trace later) {
         Map<Integer, Ended> byPlace = new TreeMap<>();
-        Stream.concat(ended.stream(), later.ended.stream())
+        Stream.concat(ended.stream(), later.ended.stream().map(each -> each.after(mergedAt)))
                 .forEach(each ->
                         byPlace.merge(each.place, each, (first, next) -> first.version >= next.version ? first : next));
         return new Trace(Math.max(mergedAt, later.mergedAt), List.copyOf(byPlace.values()));
@@ -120,17 +138,22 @@ public record Trace(long mergedAt, List<Ended> ended) {
      * named. It lacks the edits that those merges ended, and those that gave way to a later edit which has ended too. Their values stay
      * as copies, until the entry meets a file that has the row.
      *
+     * <p>An edit that was not agreed with before that upload, and that the next merge settled, owes its agreement to the upload. It comes back.
+     *
+     * @param unagreed what {@code restored} holds without the places that its file agreed with
      * @param now the key's entry. An edit that it holds has not ended, whatever an early round of a merge made of that
      *
      */
-    public Entry leftOf(Entry restored, long undone, Entry now) {
+    public Entry leftOf(Entry restored, Entry unagreed, long undone, Entry now) {
         long[] versions = restored.cellVersions().clone();
         byte[][] cells = restored.cells();
         boolean holdsRow = true;
         for (Ended edit : ended) {
             boolean isLater = edit.version > undone;
             // An early round of a merge may have ended an edit that another had taken over by the merge's commit.
-            boolean isRestored = edit.byMerge && heldSince(restored, edit.place) == edit.version;
+            boolean isRestored = edit.byMerge
+                    && heldSince(restored, edit.place) == edit.version
+                    && !(edit.settled && edit.namedBefore <= undone && heldSince(unagreed, edit.place) > 0);
             if (edit.endedAt <= undone || !(isRestored || isLater) || heldSince(now, edit.place) == edit.version) {
                 continue;
             }
@@ -166,6 +189,9 @@ public record Trace(long mergedAt, List<Ended> ended) {
                                 | (each.settled ? SETTLED : 0))
                         .number(each.version)
                         .number(newest - each.endedAt));
+        if (ended.stream().anyMatch(each -> each.namedBefore > 0)) {
+            ended.forEach(each -> out.number(each.namedBefore));
+        }
         return new Value(Layer.Kind.INSERTS, out.toBytes());
     }
 
@@ -174,7 +200,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
         long own = in.number();
         long newest = own == 0 ? run.newest() : own;
         long age = in.number();
-        return new Trace(age == 0 ? 0 : newest - age + 1, in.list(from -> {
+        List<Ended> ended = in.list(from -> {
             int flags = from.count();
             return new Ended(
                     (flags >> FLAG_BITS) + Notes.ROW,
@@ -182,8 +208,14 @@ public record Trace(long mergedAt, List<Ended> ended) {
                     newest - from.number(),
                     (flags & DELETION) != 0,
                     (flags & BY_MERGE) != 0,
-                    (flags & SETTLED) != 0);
-        }));
+                    (flags & SETTLED) != 0,
+                    0);
+        });
+        return new Trace(
+                age == 0 ? 0 : newest - age + 1,
+                in.hasMore()
+                        ? ended.stream().map(each -> each.after(in.number())).toList()
+                        : ended);
     }
 
     /** The version of the edit that holds a place, or 0. */

@@ -42,7 +42,7 @@ final class Verdicts {
         List<String> before = from.cellNames();
         List<String> after = to.cellNames();
         this.base = base;
-        sources = after.stream().mapToInt(name -> Schema.indexOf(before, name)).toArray();
+        sources = to.cellsIn(from);
         removed = IntStream.range(0, before.size())
                 // A restore may bring another key. The old one's cells go with their rows, as a plain key does.
                 .filter(cell -> Schema.indexOf(after, before.get(cell)) < 0
@@ -104,12 +104,12 @@ final class Verdicts {
         return new Entry(version, restored.presence(), restored.rowVersion(), versions, values);
     }
 
-    /** A put never wrote the columns that the table lacked then, so the restored edits of those stay. */
+    /** A put never wrote the columns that the table lacked then, even if it has them by now. The restored edits of those stay. */
     private Entry withReturningCells(Entry restored, Entry put) {
         long[] versions = put.cellVersions().clone();
         byte[][] values = put.cells().clone();
         for (int cell = 0; cell < values.length; cell++) {
-            if (sources[cell] < 0) {
+            if (!put.holds(cell)) {
                 versions[cell] = restored.cellVersions()[cell];
                 values[cell] = restored.cells()[cell];
             }

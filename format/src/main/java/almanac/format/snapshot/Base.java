@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record Base(
         long version, long replacedAt, Content content, List<Past> past, long oldestVersion, Lineage lineage) {
     public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     private static final int LINEAGE_TAG = 1;
 
@@ -85,7 +85,7 @@ public record Base(
      * @param notes runs of {@link Notes}, oldest first
      * @param uploadedMillis when the last file was committed, or 0. A restore leaves it as it is
      * @param presumed what holds of the places that have no notes
-     * @param renames those that its upload made, which an undo takes back
+     * @param renames those under which its upload met the edits, for its report
      */
     public record Live(
             Schema schema,
@@ -174,7 +174,7 @@ public record Base(
                 Live.empty(columns),
                 past,
                 oldestFrom(atVersion),
-                lineage.began(tenureAt(atVersion)).with(Deliveries.NONE).with(ColumnHistory.NONE));
+                lineage.began(tenureAt(atVersion)).with(Deliveries.NONE));
     }
 
     /**
@@ -231,7 +231,7 @@ public record Base(
     }
 
     private Tenure tenureAt(long atVersion) {
-        return Tenure.at(atVersion, List.of(), lineage.trail().merges());
+        return Tenure.at(atVersion, lineage.trail().merges());
     }
 
     private Past ended(long revision, @Nullable FileRef beforeFold) {
@@ -320,7 +320,7 @@ public record Base(
         if (file[0] == 1) {
             return decodeFormat1(new Decoder(file, 1));
         }
-        int format = file[0] == 2 || file[0] == 3 ? file[0] : FORMAT_VERSION;
+        int format = Math.clamp(file[0], 2, FORMAT_VERSION);
         Decoder in = new Decoder(file).expectFormat(format, "a base");
         long version = in.number();
         long replacedAt = in.number();
@@ -334,7 +334,8 @@ public record Base(
                         in.list(Rename::decode),
                         in.number())
                 : new Dropped(in.bytes());
-        Lineage lineage = tagged.get(LINEAGE_TAG, Lineage.unknown(version, replacedAt, content), Lineage::decode);
+        Lineage lineage = tagged.get(
+                LINEAGE_TAG, Lineage.unknown(version, replacedAt, content), from -> Lineage.decode(from, format));
         return new Base(version, replacedAt, content, in.list(from -> Past.decode(from, format)), in.number(), lineage);
     }
 

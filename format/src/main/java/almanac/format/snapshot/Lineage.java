@@ -5,6 +5,7 @@ import almanac.format.bytes.Encoder;
 import almanac.format.cells.Rename;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -35,11 +36,11 @@ public record Lineage(
                 replacedAt,
                 0,
                 0,
-                Tenure.at(version, renames, 0),
+                Tenure.at(version, 0),
                 new Trail(List.of(), 0, 0),
                 List.of(),
                 Deliveries.NONE,
-                ColumnHistory.NONE);
+                ColumnHistory.of(new ColumnHistory.Step(version, renames)));
     }
 
     /** After the making of a table. */
@@ -130,16 +131,26 @@ public record Lineage(
         columns.encode(out);
     }
 
-    static Lineage decode(Decoder in) {
+    static Lineage decode(Decoder in, int baseFormat) {
+        long restoredAt = in.number();
+        long wholeAt = in.number();
+        long purges = in.number();
+        long purgedAt = in.number();
+        List<Rename> ofTenure = new ArrayList<>();
+        Tenure tenure = baseFormat > 4 ? Tenure.decode(in) : Tenure.decodeFormat4(in, ofTenure);
+        Trail trail = Trail.decode(in);
         return new Lineage(
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                Tenure.decode(in),
-                Trail.decode(in),
+                restoredAt,
+                wholeAt,
+                purges,
+                purgedAt,
+                tenure,
+                trail,
                 in.list(Kept::decode),
                 Deliveries.decode(in),
-                ColumnHistory.decode(in));
+                baseFormat > 4
+                        ? ColumnHistory.decode(in)
+                        : ColumnHistory.decodeFormat4(
+                                in, new ColumnHistory.Step(tenure.version(), ofTenure), trail.merges()));
     }
 }

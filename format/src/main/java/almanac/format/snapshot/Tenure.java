@@ -12,23 +12,38 @@ import java.util.List;
  * @param upload the one that began it, or 0
  * @param revision of that commit, by which its undo expires
  * @param created whether that made the table
- * @param renames those that it made, which its undo takes back
  * @param merges the {@link Trail#merges} at its first version
+ * @param endedThrough that commit ended all edits up to this version, whatever its file had. Otherwise 0
  */
 public record Tenure(
-        long version, long upload, long revision, long wallMillis, boolean created, List<Rename> renames, long merges) {
+        long version, long upload, long revision, long wallMillis, boolean created, long merges, long endedThrough) {
     /** One that no upload is known to have begun. */
-    static Tenure at(long version, List<Rename> renames, long merges) {
-        return new Tenure(version, 0, 0, 0, false, renames, merges);
+    static Tenure at(long version, long merges) {
+        return new Tenure(version, 0, 0, 0, false, merges, 0);
     }
 
     void encode(Encoder out) {
-        out.number(version).number(upload).number(revision).number(wallMillis).flag(created);
-        out.list(renames, Rename::encode).number(merges);
+        out.number(version)
+                .number(upload)
+                .number(revision)
+                .number(wallMillis)
+                .flag(created)
+                .number(merges)
+                .number(endedThrough);
     }
 
     static Tenure decode(Decoder in) {
-        return new Tenure(
-                in.number(), in.number(), in.number(), in.number(), in.flag(), in.list(Rename::decode), in.number());
+        return new Tenure(in.number(), in.number(), in.number(), in.number(), in.flag(), in.number(), in.number());
+    }
+
+    /** That format also has its upload's renames, which are added to the list. */
+    static Tenure decodeFormat4(Decoder in, List<Rename> renames) {
+        long version = in.number();
+        long upload = in.number();
+        long revision = in.number();
+        long wallMillis = in.number();
+        boolean created = in.flag();
+        renames.addAll(in.list(Rename::decode));
+        return new Tenure(version, upload, revision, wallMillis, created, in.number(), 0);
     }
 }

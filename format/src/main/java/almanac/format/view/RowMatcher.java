@@ -8,6 +8,7 @@ import almanac.format.cells.Rows;
 import almanac.format.codec.Codec;
 import almanac.format.codec.Codecs;
 import almanac.format.codec.PackedKeys;
+import almanac.format.keyed.Value;
 import almanac.format.rows.FramePart;
 import almanac.format.rows.HiddenRows;
 import almanac.format.rows.IndexedRows;
@@ -45,6 +46,11 @@ public final class RowMatcher {
         /** The same for one row that is unlikely to be beside another of these. */
         default void addStray(long row) {
             add(row, row + 1);
+        }
+
+        /** If not, every row whose key a difference has is only {@linkplain #keep kept}. */
+        default boolean mayRestOnDifferences() {
+            return true;
         }
 
         /** The new file has that row's key with other cells. */
@@ -220,9 +226,13 @@ public final class RowMatcher {
     private void settleDoubts() {
         Rows standing =
                 requireNonNull(previous.lookup(Keys.of(doubtfulKeys.size(), doubtfulKeys::get), Integer.MAX_VALUE));
+        Value[] barred = Overlay.newest(
+                matches.mayRestOnDifferences() ? List.of() : previous.layers(),
+                doubtfulKeys.stream().mapToLong(hash::of).toArray(),
+                doubtfulKeys::get);
         for (int doubt = 0; doubt < standing.count(); doubt++) {
             byte[] cells = doubtfulCells.get(doubt);
-            if (standing.found(doubt)) {
+            if (standing.found(doubt) && barred[doubt] == null) {
                 tell(
                         doubtfulOffsets[doubt],
                         doubtfulNumbers[doubt],

@@ -3,7 +3,6 @@ package almanac.format.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.cells.Cells;
-import almanac.format.cells.Rename;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
@@ -215,14 +214,6 @@ class RebaseRuleTest {
                 Entry.put(1, row("1", "2")).encode());
 
         assertThat(rule.fate().after()).isEqualTo(row("later", "2"));
-    }
-
-    @Example
-    void undoRenamesOnlyTheColumnsThatAreThereAndMakesNoTwoAlike() {
-        List<Rename> made = List.of(new Rename("a", "b"), new Rename("c", "gone"));
-
-        assertThat(SCHEMA.renamed(Rename.undoing(made, SCHEMA)).columns())
-                .containsExactly("id", "a (added since)", "a");
     }
 
     private static boolean hasValuesOf(Entry held, Row row) {

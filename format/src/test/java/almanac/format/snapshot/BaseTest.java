@@ -43,7 +43,8 @@ class BaseTest {
         Base first = Base.NONE.replace(1, 10, DATA, 3);
         Kept kept = Kept.of(new Table(Snapshot.none(1).numbered(1), first), 20);
         Lineage lineage = first.lineage()
-                .replaced(new Tenure(2, 77, 20, 1000, false, List.of(new Rename("a", "b")), 0))
+                .replaced(new Tenure(2, 77, 20, 1000, false, 0, 1))
+                .with(ColumnHistory.of(new ColumnHistory.Step(2, List.of(new Rename("a", "b")))))
                 .merged(3, List.of(traces.toRun()))
                 .keeping(List.of(kept));
         UnaryOperator<FileRef> place = file -> file.at(new Address.Packed(5, 6, 7));

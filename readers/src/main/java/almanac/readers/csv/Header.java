@@ -1,7 +1,7 @@
 package almanac.readers.csv;
 
 import almanac.engine.port.SkippedLines;
-import almanac.format.cells.Schema;
+import almanac.format.cells.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -37,7 +37,8 @@ public record Header(
     public List<String> namesFor(Supplier<List<String>> tableColumns) {
         if (doubt != null) {
             List<String> columns = tableColumns.get();
-            if (columns.isEmpty() || columns.stream().anyMatch(column -> Schema.indexOf(names, column) < 0)) {
+            if (columns.isEmpty()
+                    || columns.stream().mapToInt(Names.of(names)::find).anyMatch(at -> at < 0)) {
                 throw doubt.locate(part, 1);
             }
         }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Problem;
 import almanac.engine.port.SkippedLines;
-import almanac.format.cells.Schema;
+import almanac.format.cells.Names;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -91,7 +91,7 @@ final class LinesAbove {
             if (marked.size() != names.size()) {
                 continue;
             }
-            if (marked.stream().allMatch(name -> Schema.indexOf(names, name) >= 0)) {
+            if (marked.stream().mapToInt(Names.of(names)::find).allMatch(at -> at >= 0)) {
                 return null;
             }
             doubt = new CsvFault(

@@ -2,6 +2,7 @@ package almanac.readers.csv;
 
 import almanac.engine.port.CsvLayout;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Names;
 import almanac.format.cells.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,6 @@ public record Places(
     }
 
     private static int[] placesOf(List<String> columns, List<String> names) {
-        return columns.stream().mapToInt(name -> Schema.indexOf(names, name)).toArray();
+        return columns.stream().mapToInt(Names.of(names)::find).toArray();
     }
 }

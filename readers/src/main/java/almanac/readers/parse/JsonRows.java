@@ -2,6 +2,7 @@ package almanac.readers.parse;
 
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
+import almanac.format.cells.Names;
 import almanac.format.cells.Schema;
 import almanac.format.codec.ChunkBuffer;
 import almanac.readers.csv.CsvFault;
@@ -68,7 +69,7 @@ final class JsonRows implements RowSource {
     JsonRows(Places places, byte[] text, int length) {
         this.text = text;
         this.length = length;
-        names = places.names();
+        names = Names.of(places.names());
         row = new RowText(places);
         plain = new PlainObjects(places, text, length);
         namedIn = new int[names.size()];

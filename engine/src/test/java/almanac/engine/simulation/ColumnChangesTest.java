@@ -1,0 +1,274 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Caller;
+import almanac.engine.core.ColumnRule;
+import almanac.engine.core.ColumnRules;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.protocol.UploadResult;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Uploads, edits, rules, restores and undos across renamed and added columns. {@link ColumnHistoriesTest} mixes these at random. */
+class ColumnChangesTest {
+    private static final ColumnRule NUMBER = new ColumnRule(false, ColumnRule.Type.NUMBER, null, null, null, null);
+    private static final ColumnRule REQUIRED = new ColumnRule(true, null, null, null, null, null);
+
+    private static final String CHANGING = "allow_schema_change=true";
+
+    @Test
+    void fileThatArrivesWhileOneOfItsNewColumnsIsAddedKeepsEachCellInItsColumn() {
+        play(scene -> {
+            scene.replace("", "id,name", "jug,Jug");
+            Ask ask = scene.upload(TABLE, CHANGING, "id,name,cost,price", "jug,Jug,cost,price");
+            Body file = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+            CompletableFuture<Boolean> added = new CompletableFuture<>();
+            Body stalling = () -> file.next()
+                    .thenCompose(bytes ->
+                            bytes.length > 0 ? CompletableFuture.completedFuture(bytes) : added.thenApply(_ -> bytes));
+            CompletableFuture<UploadResult> sent = scene.front.serve(engine -> Scene.replace(engine, ask, stalling));
+            scene.outside.sleep(1000);
+            add(scene, "price", "owner");
+            added.complete(true);
+            scene.outside.await(sent);
+
+            assertThat(rows(scene))
+                    .containsExactly(Map.of("id", "jug", "name", "Jug", "cost", "cost", "price", "price", "owner", ""));
+        });
+    }
+
+    @Test
+    void undoOfARestoreTakesItsRenamesBack() {
+        play(scene -> {
+            scene.replace("", "id,price", "jug,10");
+            setRule(scene, "price", NUMBER);
+            scene.replace(CHANGING + "&rename=price:net", "id,net,price", "jug,10,12");
+            UploadResult restored = restore(scene, 1, null);
+            scene.patch("jug", "price=9");
+
+            scene.undo(restored);
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "jug", "net", "9", "price", "12"));
+            assertThat(rules(scene)).isEqualTo(Map.of("net", NUMBER));
+        });
+    }
+
+    @Test
+    void editsThatARestoreRebasesFollowTheirColumn() {
+        play(scene -> {
+            scene.replace("", "id,a,b", "k,1,2");
+            scene.replace("rename=a:b,b:a", "id,b,a", "k,1,2");
+            scene.patch("k", "b=mine");
+
+            restore(scene, 1, 2L);
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "k", "a", "mine", "b", "2"));
+        });
+    }
+
+    @Test
+    void exportIsNotSavedAsEditsAcrossARestoreThatSwapsItsColumns() {
+        play(scene -> {
+            scene.replace("", "id,a,b", "k,1,1");
+            scene.replace("rename=a:b,b:a", "id,b,a", "k,1,1");
+            restore(scene, 1, null);
+
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace("mode=edits&base=2", "id,b,a", "k,mine,1"));
+        });
+    }
+
+    @Test
+    void uploadThatIsOpenedAfterAColumnMustHaveItWhateverItsBase() {
+        play(scene -> {
+            scene.replace("", "id,price", "jug,10");
+            add(scene, "owner");
+
+            for (String mode : List.of("&mode=merge", "")) {
+                assertRefused(
+                        ErrorCode.SCHEMA_MISMATCH,
+                        () -> scene.replace("base=1&on_conflict=rebase" + mode, "id,price", "jug,11"));
+            }
+        });
+    }
+
+    @Test
+    void uploadThatWasOpenMayLackAColumnThoughThatIsRequiredByNow() {
+        play(scene -> {
+            scene.replace("", "id,price", "jug,10");
+            Scene.OpenUpload open = scene.open("base=1&on_conflict=rebase", "id,price", "jug,11");
+            add(scene, "owner");
+            setRule(scene, "owner", REQUIRED);
+
+            open.finish();
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "jug", "price", "11", "owner", ""));
+        });
+    }
+
+    @Test
+    void openMergeFollowsARenameThroughLaterFiles() {
+        play(scene -> {
+            scene.replace("", "id,price", "jug,10");
+            setRule(scene, "price", NUMBER);
+            Scene.OpenUpload merge = scene.open("mode=merge", "id,net", "mug,oops");
+            scene.replace("rename=price:net", "id,net", "jug,10");
+            scene.replace("", "id,net", "jug,11");
+
+            assertRefused(ErrorCode.RULE_VIOLATION, merge::finish);
+        });
+    }
+
+    @Test
+    void rowsThatWereSavedBeforeASwapAreHeldAgainstTheRulesOfTheColumnsThatTheyGoInto() {
+        play(scene -> {
+            scene.replace("", "id,a,b", "k,1,2");
+            setRule(scene, "a", NUMBER);
+            long merge = openWith(scene, "mode=merge", "id,a,b", "k,1,text");
+            scene.replace("rename=a:b,b:a", "id,b,a", "k,1,2");
+
+            assertRefused(ErrorCode.RULE_VIOLATION, () -> commit(scene, merge));
+        });
+    }
+
+    @Test
+    void restoreTakesBackAnyNumberOfRenames() {
+        play(scene -> {
+            List<Integer> all = IntStream.range(0, 300).boxed().toList();
+            String row = "k" + ",1".repeat(all.size());
+            scene.replace("", "id," + all.stream().map(each -> "a" + each).collect(Collectors.joining(",")), row);
+            setRule(scene, "a0", NUMBER);
+            for (String step : List.of("a%1$d:b%1$d", "b%1$d:c%1$d")) {
+                String renames = all.stream().map(step::formatted).collect(Collectors.joining(","));
+                scene.replace("rename=" + renames, "id," + renames.replaceAll("\\w+:", ""), row);
+            }
+
+            restore(scene, 1, null);
+
+            assertThat(rules(scene)).isEqualTo(Map.of("a0", NUMBER));
+        });
+    }
+
+    @Test
+    void undoKeepsAnAddedColumnThatHasTakenAnOldName() {
+        play(scene -> {
+            scene.replace("", "id,a", "k,1");
+            UploadResult renaming = scene.replace("rename=a:b", "id,b", "k,2");
+            add(scene, "a");
+            scene.patch("k", "a=mine");
+
+            scene.undo(renaming);
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "k", "a", "1", "a (added since)", "mine"));
+        });
+    }
+
+    @Test
+    void removedColumnComesBackWithItsRuleThoughAnotherHadTakenItsName() {
+        play(scene -> {
+            scene.replace("", "id,a,b", "k,1,2");
+            setRule(scene, "a", REQUIRED);
+            setRule(scene, "b", NUMBER);
+            scene.replace(CHANGING, "id,a", "k,1");
+            scene.replace("rename=a:b", "id,b", "k,1");
+
+            restore(scene, 1, null);
+
+            assertThat(rules(scene)).isEqualTo(Map.of("a", REQUIRED, "b", NUMBER));
+        });
+    }
+
+    @Test
+    void undoBringsBackAnEditOfAColumnThatWasAddedAgainAfterAPut() {
+        play(scene -> {
+            scene.replace("", "id,price,owner", "jug,10,file");
+            scene.patch("jug", "owner=mine");
+            UploadResult wrong = scene.replace(CHANGING + "&on_clash=file", "id,price", "jug,10");
+            scene.put("jug", "price=9");
+            add(scene, "owner");
+
+            scene.undo(wrong);
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "jug", "price", "9", "owner", "mine"));
+        });
+    }
+
+    @Test
+    void mergeFromBeforeAColumnWasAddedAgainDoesNotFitTheFileThatHadIt() {
+        play(scene -> {
+            scene.replace("", "id,price,owner", "jug,10,file");
+            UploadResult wrong = scene.replace(CHANGING, "id,price", "jug,10");
+            scene.replace("mode=merge", "id,price", "jug,11");
+            add(scene, "owner");
+
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(wrong));
+        });
+    }
+
+    private static void play(Consumer<Scene> script) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            script.accept(scene);
+        });
+    }
+
+    private static List<Map<String, String>> rows(Scene scene) {
+        return scene.outside.await(scene.export(null, 0)).rows;
+    }
+
+    private static UploadResult restore(Scene scene, long version, Long base) {
+        return scene.call(engine -> engine.builder().uploads().restore(TABLE, caller(scene), version, base, false));
+    }
+
+    static void add(Scene scene, String... columns) {
+        scene.call(engine -> engine.builder().uploads().addColumns(TABLE, caller(scene), List.of(columns)));
+    }
+
+    static Map<String, ColumnRule> rules(Scene scene) {
+        return scene.call(engine -> {
+            engine.node().catalog().sync();
+            return engine.node().placement(TABLE).policy().effectiveRules().byColumn();
+        });
+    }
+
+    static void setRule(Scene scene, String column, ColumnRule rule) {
+        Map<String, ColumnRule> all = new TreeMap<>(rules(scene));
+        all.put(column, rule);
+        scene.call(engine -> engine.tables()
+                .configure(TABLE, caller(scene), null, null, EditPolicy.UNSET.with(new ColumnRules(all))));
+    }
+
+    /** Opens an upload, and saves its only part. */
+    static long openWith(Scene scene, String query, String... lines) {
+        Ask ask = scene.upload(TABLE, query, lines);
+        Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        return scene.call(engine -> {
+            long id = engine.builder()
+                    .parts()
+                    .open(TABLE, ask.caller, ask.options())
+                    .upload();
+            engine.builder().parts().putPart(TABLE, caller(scene), id, 1, part, Encoding.PLAIN);
+            return id;
+        });
+    }
+
+    static UploadResult commit(Scene scene, long upload) {
+        return scene.call(engine -> engine.builder().parts().commitAndWait(TABLE, caller(scene), upload, 1));
+    }
+
+    /** Under a key of its own, which is the same in each play of a seed. */
+    private static Caller caller(Scene scene) {
+        return scene.auditor.ask(scene.ledger, new Intent.Drop()).caller;
+    }
+}
