@@ -50,6 +50,7 @@ class FrozenFormatsTest {
             "limits",
             "line",
             "kept_versions",
+            "undoable",
             "version",
             "oldest_version",
             "oldest_version_after_upload",
