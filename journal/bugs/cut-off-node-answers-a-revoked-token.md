@@ -1,7 +1,7 @@
 # A node that reaches no other answers a revoked token
 
-Names: guards-known31
-State: not a bug, but [a documented limit](../../docs/run/security.md#tokens)
+Names: guards-known31, cut-off-node-answers-a-revoked-token
+State: open. No fix is known: the node sees the same silence with and without a revocation, and the brief has it go on answering
 
 ## Who found it
 

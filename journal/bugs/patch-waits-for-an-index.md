@@ -1,7 +1,7 @@
 # With no copy of a large table, a patch waits until it is indexed
 
-Names: reads-15
-State: fixed for a few edits at a time
+Names: reads-15, patch-waits-for-an-index
+State: open. It is fixed only for a few edits at a time
 
 ## Who found it
 

@@ -1,7 +1,7 @@
 # A proxy that normalises paths turns a row's deletion into a table's drop
 
-Names: guards-known32
-State: not a bug, but [a documented limit](../../docs/run/proxies.md#paths)
+Names: guards-known32, proxy-normalises-paths
+State: open. No fix is known: the node gets the very request of a real drop
 
 ## Who found it
 

@@ -100,6 +100,8 @@ final class Resumer {
         Members members = node.members();
         boolean orphaned = !members.isReachable(builder)
                 || members.isCutOff(builder)
+                // One whose disk hangs can't pass its work on.
+                || (!builders.isSound(builder) && builders.isSound(node.id()))
                 || !members.with(Role.BUILD).contains(builder);
         return upload.resumable()
                 && upload.progress().state() != Upload.State.OPEN

@@ -41,6 +41,22 @@ class FailingBuildersTest {
     }
 
     @Test
+    void committedUploadMovesOffABuilderWhoseScratchDiskHangs() {
+        Scene.large(scene -> {
+            Machine hung = scene.cluster.machine(scene.front.engine.builderFor(TABLE));
+            scene.front = hung;
+            leaveIndexesToBuilders(scene);
+            hung.disk.hang();
+
+            assertThat(end(scene, commit(scene)).state()).isEqualTo(Upload.State.COMMITTED);
+
+            assertThat(scene.rows()).hasSize(20);
+            scene.cluster.machines.forEach(machine -> machine.disk.mend());
+            scene.settle();
+        });
+    }
+
+    @Test
     void uploadWaitsForTheSoundBuilderThatIsAway() {
         Scene.large(scene -> {
             Machine away = scene.cluster.machine("build-2");

@@ -61,6 +61,7 @@ final class FakeDisk implements MappedFiles {
 
     private long slowNanos;
     private boolean broken;
+    private boolean hung;
     private boolean sound = true;
 
     FakeDisk(Life life, ObjectStore store, NavigableMap<String, byte[]> files) {
@@ -77,7 +78,14 @@ final class FakeDisk implements MappedFiles {
         broken = true;
     }
 
+    /** Holds up each use until it is mended. As on a real node, the disk's watch finds that out. */
+    void hang() {
+        hung = true;
+        sound = false;
+    }
+
     void mend() {
+        hung = false;
         broken = false;
         sound = true;
     }
@@ -276,6 +284,9 @@ final class FakeDisk implements MappedFiles {
         }
         return life.spawn(() -> {
             try {
+                while (hung) {
+                    life.sleep(100);
+                }
                 if (broken) {
                     sound = false;
                     throw ErrorCode.UNAVAILABLE.because("The scratch disk has failed.");

@@ -16,6 +16,7 @@ import almanac.engine.lookup.Lookups;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,20 @@ class FormerTablesTest {
             assertThat(lookUp(scene, away).rows().cells(0)).containsExactly("new");
             downloads.release();
             awaitValue(scene, away, "new");
+        });
+    }
+
+    /** The admin and tokens for all tenants outlive the tenant, so no check of a token keeps them from this copy. */
+    @Test
+    @KnownBug("rows-of-a-deleted-tenant")
+    void nodeThatReachesNoOtherShowsNoRowsOfADeletedTenant() {
+        Scene.largeForADay(scene -> {
+            Machine away = withOldRows(scene);
+            scene.isolate(away);
+            makeTenantAgain(scene);
+            scene.outside.sleep(30_000);
+
+            assertThat(Scene.copy(away, "k0")).isNull();
         });
     }
 

@@ -8,6 +8,7 @@ import almanac.server.config.Ports;
 import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import java.io.Closeable;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -18,9 +19,13 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
+    /** A thread waits this long for its line, and none does while the log is behind. */
+    private static final Duration LOG_PATIENCE = Duration.ofMillis(500);
+
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        System.setErr(new PrintStream(new LogOutput(System.err, LOG_PATIENCE), true, System.err.charset()));
         Addresses.shortenJavasCaches();
         TimeSlices.shorten();
         HeapGoal.follow();
