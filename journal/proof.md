@@ -59,7 +59,7 @@ A node that is told to stop knows its last promise. That may go anywhere, provid
 | **A store node swaps its run in the map for a ticket** | Chosen. The saved ledger names only the ticket. The next process swaps a run back before it confirms anything, which also fences a ticket that lands late |
 
 A moved pledge is one that travelled with its volume, which the model covers by argument only; it was not extended. The price is that the voter now needs that peer, and not just any. So it moves its pledge only when it has been indispensable for 10 s, which also leaves `almanac down` as it was.
-A store node passes a barrier anyway, so it always leaves a ticket, if the pointer service answers within a second.
+A store node's ticket needed the pointer service at the stop, and [turned out to be needless](bugs/store-proof-needed-the-pointers.md).
 
 ## Runs
 

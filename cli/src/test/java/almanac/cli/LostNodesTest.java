@@ -2,6 +2,7 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
@@ -10,6 +11,7 @@ import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,74 @@ class LostNodesTest {
             awaitOk(admin, "staying");
             assertThat(admin.status().at("/nodes/1/pointer/role").asString()).isEqualTo("spare");
             assertThat(almanac.ok("export acme/t --dir data").out().lines()).containsOnly("k,v", "a,one", "b,two");
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
+    void nodeWhoseDiskIsDeadIsReplacedThoughItAnswers(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --set replace_after_seconds=10 --port " + FreePorts.find()
+                + " 127.0.0.1=pointer,store" + " 127.0.0.1=pointer,store,commit,build,serve"
+                + " 127.0.0.1=pointer,store".repeat(2));
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        ClusterConfig config = cluster.config();
+        config.with(Role.POINTER).forEach(node -> PointerService.format(config, node));
+        try (Almanac admin = Almanac.connect(List.of(config.node("node-2").url()), config.adminToken())) {
+            ServingNodes.startWithATable(almanac, cluster);
+            Path disk = config.folderOf(config.node("node-1")).resolve("store");
+            Files.move(disk, home.resolve("dead"));
+            Files.createFile(disk);
+
+            Installation.await(
+                    "it is replaced",
+                    () -> admin.status().at("/nodes/0/membership").asString().equals("replaced"));
+
+            assertThat(cluster.process("node-1")).isPresent();
+            admin.table("acme/t").put("b", Map.of("v", "two"));
+            assertThat(almanac.ok("export acme/t --dir data --url "
+                                    + config.node("node-2").url())
+                            .out()
+                            .lines())
+                    .containsOnly("k,v", "a,one", "b,two");
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
+    void emptyNodeFindsItsClusterThoughAllItsPointerSeedsAreGone(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
+                + " 127.0.0.1=pointer 127.0.0.1=store,commit,build,serve 127.0.0.1=commit");
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        ClusterConfig config = cluster.config();
+        NodeConfig pointer = config.node("pointer-1");
+        PointerService.format(config, pointer);
+        try {
+            cluster.up();
+            cluster.kill("commit-1");
+            Folders.delete(config.folderOf(config.node("commit-1")));
+            // Nothing speaks the pointer service's protocol at these ports.
+            NodeConfig gone = new NodeConfig(
+                    "gone",
+                    pointer.roles(),
+                    pointer.url(),
+                    "",
+                    null,
+                    null,
+                    null,
+                    pointer.raftPort(),
+                    pointer.pointerPort());
+            config.without(pointer.id()).plus(gone).write();
+
+            cluster.start("commit-1");
+
+            try (Almanac admin = Almanac.connect(List.of(config.node("commit-1").url()), config.adminToken())) {
+                admin.createTenant("acme");
+                assertThat(admin.status().at("/nodes/0/id").asString()).isEqualTo("pointer-1");
+            }
         } finally {
             cluster.killAll();
         }

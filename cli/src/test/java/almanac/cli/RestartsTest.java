@@ -7,18 +7,13 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
 import almanac.client.JsonTree;
 import almanac.engine.core.Role;
-import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.ProofFolder;
-import almanac.server.identity.StoreRun;
-import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.PointerService;
-import almanac.server.pointer.RemotePointerStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,16 +77,11 @@ class RestartsTest {
             ServingNodes.startWithATable(almanac, cluster);
             Installation.await("it has noted that it lacks nothing", () -> isWhole(ProofFolder.of("node-3", folder)));
             cluster.kill("node-4");
-            // A node that stops waits only a moment for the pointer service.
-            Installation.await("it has left a ticket", () -> {
-                cluster.start("node-3");
-                StoreRun run = runOfTheThird(config);
-                ProcessHandle stopping = cluster.process("node-3").orElseThrow();
-                stopping.destroy();
-                Installation.await(
-                        "it has stopped", () -> cluster.process("node-3").isEmpty());
-                return !runOfTheThird(config).equals(run);
-            });
+            // The pointer service goes first, as when it shares the machine.
+            cluster.kill("node-1");
+            cluster.process("node-3").orElseThrow().destroy();
+            Installation.await("it has stopped", () -> cluster.process("node-3").isEmpty());
+            cluster.launch("node-1");
             ProofFolder.of("node-3", folder).forget();
             copy(folder, saved);
 
@@ -109,20 +99,6 @@ class RestartsTest {
         } finally {
             cluster.killAll();
         }
-    }
-
-    private static StoreRun runOfTheThird(ClusterConfig config) throws Exception {
-        AtomicReference<Changes> map = new AtomicReference<>();
-        try (var pointers = new RemotePointerStore(config, new PeerNetwork(config.secret()))) {
-            Installation.await(
-                    "the map is read",
-                    () -> pointers.barrier()
-                            .thenCompose(pointers::wholeMap)
-                            .thenAccept(map::set)
-                            .handle((_, failure) -> failure == null)
-                            .join());
-        }
-        return StoreRun.FAMILY.in(map.get()).get("node-3");
     }
 
     private static boolean isWhole(ProofFolder proofs) throws IOException {

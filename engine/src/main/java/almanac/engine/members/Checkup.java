@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node that follows the map tells the {@link Survey}.
+ * What a node that follows the map tells the {@link Survey}. One whose disk has failed tells nothing, and so counts as away.
  *
  * @param store null unless it has that role
  */

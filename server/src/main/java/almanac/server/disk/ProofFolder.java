@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import almanac.engine.core.Sha256;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -18,9 +19,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProofFolder {
     /** Keeps nothing. */
-    public static final ProofFolder NONE = new ProofFolder(null);
+    public static final ProofFolder NONE = new ProofFolder(null, Path.of(""));
 
     private static final Logger LOG = LoggerFactory.getLogger(ProofFolder.class);
     private static final long USER = new UnixSystem().getUid();
@@ -41,10 +44,17 @@ public final class ProofFolder {
     /** A link to the node's folder. */
     private static final String LINK = "folder";
 
-    private final @Nullable Path folder;
+    /** A digest of the mounts under which that link was made. */
+    private static final String VIEW = "view";
 
-    private ProofFolder(@Nullable Path folder) {
+    private final @Nullable Path folder;
+    private final Path nodeFolder;
+    /** The proofs that were begun here, and not dropped. */
+    private final Set<String> begun = ConcurrentHashMap.newKeySet();
+
+    private ProofFolder(@Nullable Path folder, Path nodeFolder) {
         this.folder = folder;
+        this.nodeFolder = nodeFolder;
     }
 
     /** For the process that owns the node's folder. It also deletes the proofs of folders that are gone. */
@@ -53,21 +63,35 @@ public final class ProofFolder {
         Path folder = ROOT.resolve(
                 UUID.nameUUIDFromBytes((node + " " + target).getBytes(UTF_8)).toString());
         try {
-            Files.createDirectories(ROOT, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-            if (!Files.getFileStore(ROOT).type().equals("tmpfs")
-                    || !Files.getAttribute(ROOT, "unix:uid", NOFOLLOW_LINKS).equals((int) USER)
-                    || !Files.getPosixFilePermissions(ROOT, NOFOLLOW_LINKS).equals(OWNER_ONLY)) {
-                throw new IOException(ROOT + " must be a private folder in a tmpfs");
-            }
+            createRoot();
             sweep();
-            if (!Files.isSymbolicLink(Files.createDirectories(folder).resolve(LINK))) {
-                Files.createSymbolicLink(folder.resolve(LINK), target);
-            }
+            create(folder, target);
         } catch (IOException e) {
             LOG.warn("After a restart this node will have no proof that its disk isn't old: {}", e.toString());
             return NONE;
         }
-        return new ProofFolder(folder);
+        return new ProofFolder(folder, target);
+    }
+
+    private static void createRoot() throws IOException {
+        Files.createDirectories(ROOT, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        if (!Files.getFileStore(ROOT).type().equals("tmpfs")
+                || !Files.getAttribute(ROOT, "unix:uid", NOFOLLOW_LINKS).equals((int) USER)
+                || !Files.getPosixFilePermissions(ROOT, NOFOLLOW_LINKS).equals(OWNER_ONLY)) {
+            throw new IOException(ROOT + " must be a private folder in a tmpfs");
+        }
+    }
+
+    private static synchronized void create(Path folder, Path nodeFolder) throws IOException {
+        Files.write(Files.createDirectories(folder).resolve(VIEW), view());
+        if (!Files.isSymbolicLink(folder.resolve(LINK))) {
+            Files.createSymbolicLink(folder.resolve(LINK), nodeFolder);
+        }
+    }
+
+    /** Whether something else has deleted a proof that is in use, as systemd does at a user's last logout. Begin it again then. */
+    public boolean wasDeleted(String name) {
+        return folder != null && begun.contains(name) && Files.notExists(folder.resolve(name));
     }
 
     /** What the last process left under that name. */
@@ -88,10 +112,15 @@ public final class ProofFolder {
     public MemorySegment begin(String name, byte[] content) throws IOException {
         if (folder != null) {
             Path draft = folder.resolve(name + ".new");
-            // Written first, since a store into a page that a full tmpfs can't give ends the process.
-            try (FileChannel file = FileChannel.open(Files.write(draft, content), READ, WRITE)) {
-                MemorySegment mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, content.length, Arena.ofAuto());
+            try {
+                if (!Files.isSymbolicLink(folder.resolve(LINK))) {
+                    createRoot();
+                    create(folder, nodeFolder);
+                }
+                // Written first, since a store into a page that a full tmpfs can't give ends the process.
+                MemorySegment mapped = map(Files.write(draft, content));
                 Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                begun.add(name);
                 return mapped;
             } catch (IOException e) {
                 LOG.warn("After a restart this node will have no proof that its disk isn't old: {}", e.toString());
@@ -102,7 +131,14 @@ public final class ProofFolder {
         return Arena.ofAuto().allocate(content.length, Long.BYTES).copyFrom(MemorySegment.ofArray(content));
     }
 
+    private static MemorySegment map(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, file.size(), Arena.ofAuto());
+        }
+    }
+
     public void drop(String name) throws IOException {
+        begun.remove(name);
         if (folder != null) {
             Files.deleteIfExists(folder.resolve(name));
         }
@@ -115,14 +151,30 @@ public final class ProofFolder {
         }
     }
 
+    /** A link that dangles shows that its folder is gone only under the same mounts. Another container has others. */
     private static void sweep() throws IOException {
+        byte[] own = view();
         try (DirectoryStream<Path> nodes = Files.newDirectoryStream(ROOT)) {
             for (Path node : nodes) {
-                if (Files.isSymbolicLink(node.resolve(LINK)) && Files.notExists(node.resolve(LINK))) {
+                if (Files.isSymbolicLink(node.resolve(LINK))
+                        && Files.notExists(node.resolve(LINK))
+                        && hasView(node, own)) {
                     delete(node);
                 }
             }
         }
+    }
+
+    private static boolean hasView(Path node, byte[] view) throws IOException {
+        try {
+            return Arrays.equals(Files.readAllBytes(node.resolve(VIEW)), view);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    private static byte[] view() throws IOException {
+        return Sha256.start().digest(Files.readAllBytes(Path.of("/proc/self/mountinfo")));
     }
 
     private static void delete(Path node) throws IOException {

@@ -24,13 +24,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this store node's folder may take writes, if it is empty or not the one that the node used last. It may
@@ -38,8 +35,6 @@ import org.slf4j.LoggerFactory;
  * So it may only while every object has a replica on some node that holds its share. Any thread.
  */
 public final class Admission {
-    private static final long LEAVE_MILLIS = 1000;
-
     private final String self;
     private final Path folder;
     private final Witness witness;
@@ -141,35 +136,18 @@ public final class Admission {
     private void enterRun(StoreRun claimed, Node node, StoreService service) {
         Catalog catalog = node.catalog();
         Versioned<StoreRun> named = catalog.read(StoreRun.FAMILY, self);
-        long ticket = service.ticket();
-        boolean goesOn = claimed.equals(named.value()) || (ticket != 0 && new StoreRun(ticket).equals(named.value()));
-        // Even where the map names the run, the swap that brings a ticket may yet land.
-        if (!goesOn || ticket != 0) {
+        if (!claimed.equals(named.value())) {
+            long ended = service.endedRun();
+            boolean goesOn = ended != 0 && new StoreRun(ended).equals(named.value());
             StoreRun run = goesOn ? claimed : new StoreRun(service.beginRun());
-            if (!replace(named, run, node).join()) {
+            if (!node.scheduler()
+                    .spawn(() -> catalog.swap(new Transaction().replace(named, run)))
+                    .join()) {
                 return;
             }
         }
-        service.voidTicket();
+        service.forgetEndedRun();
         hasRun = true;
-    }
-
-    /** Lets the proof of a store that has been closed outlast a reboot, if the pointer service answers soon. Blocks. */
-    public void leave(Node node, StoreService service) {
-        Versioned<StoreRun> named = node.catalog().read(StoreRun.FAMILY, self);
-        if (hasRun && node.catalog().isFollowing() && new StoreRun(service.run().orElseThrow()).equals(named.value())) {
-            try {
-                replace(named, new StoreRun(service.saveLedger()), node)
-                        .orTimeout(LEAVE_MILLIS, TimeUnit.MILLISECONDS)
-                        .join();
-            } catch (IOException | CompletionException e) {
-                LoggerFactory.getLogger(Admission.class).debug("After a reboot this node may have no proof", e);
-            }
-        }
-    }
-
-    private static CompletableFuture<Boolean> replace(Versioned<StoreRun> named, StoreRun next, Node node) {
-        return node.scheduler().spawn(() -> node.catalog().swap(new Transaction().replace(named, next)));
     }
 
     private void enrol(Point point, Node node, StoreService service) {

@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Proves, at the start and then every few seconds, that the folders of a node's roles can be written and read. The
- * pointer role needs no such proof: it isn't ready without writing its log.
+ * Proves, at the start and then every few seconds, that the folders of a node's roles can be written and read.
  */
 final class FolderWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FolderWatch.class);
@@ -32,17 +33,26 @@ final class FolderWatch implements AutoCloseable {
     /** One error proves little. */
     private static final int FAILURES_TO_BREAK = 3;
 
-    /** @param durable whether its role needs syncs to work too */
+    /** A disk that takes longer over one probe hangs. */
+    private static final long HUNG_MILLIS = 15_000;
+
+    /** @param durable whether it holds saved writes, so that its role needs syncs to work too */
     record Folder(Path path, boolean durable, Consumer<IOException> onFailure) {}
 
+    private record Probe(Folder folder, long begunMillis) {}
+
     private final List<Folder> folders;
+    private final LongSupplier clockMillis;
     private final Troubles troubles;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("folder-watch").factory());
     private volatile int failures = FAILURES_TO_BREAK;
+    private volatile int durableFailures;
+    private volatile @Nullable Probe underWay;
     private boolean warned;
 
-    FolderWatch(List<Folder> folders, Troubles troubles) {
+    FolderWatch(List<Folder> folders, Troubles troubles, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
         this.folders = folders;
         this.troubles = troubles;
         thread.execute(this::round);
@@ -50,12 +60,23 @@ final class FolderWatch implements AutoCloseable {
 
     /** A full disk counts as sound. Disks tend to fill together, and must still be read from and cleared. */
     boolean isSound() {
-        return failures < FAILURES_TO_BREAK;
+        return failures < FAILURES_TO_BREAK && !hasLostDisk();
+    }
+
+    /** Whether a folder with saved writes fails or hangs. The node then counts as lost, although it answers. Any thread. */
+    boolean hasLostDisk() {
+        Probe probe = underWay;
+        return durableFailures == FAILURES_TO_BREAK
+                || (probe != null
+                        && probe.folder().durable()
+                        && clockMillis.getAsLong() - probe.begunMillis() > HUNG_MILLIS);
     }
 
     private void round() {
         boolean broken = false;
+        boolean lost = false;
         for (Folder folder : folders) {
+            underWay = new Probe(folder, clockMillis.getAsLong());
             try {
                 probe(folder);
                 troubles.ended("use folder", folder.path());
@@ -64,11 +85,14 @@ final class FolderWatch implements AutoCloseable {
                 folder.onFailure().accept(e);
                 if (!Disk.isFull(folder.path(), e)) {
                     broken = true;
+                    lost |= folder.durable();
                     warnIfBroken(folder, e);
                 }
             }
         }
         failures = broken ? Math.min(failures + 1, FAILURES_TO_BREAK) : 0;
+        durableFailures = lost ? Math.min(durableFailures + 1, FAILURES_TO_BREAK) : 0;
+        underWay = null;
         warned &= broken;
         try {
             Needs.checkSpareDescriptors();

@@ -12,6 +12,7 @@ import almanac.engine.commit.Committer;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Tally;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.members.Checkup;
 import almanac.engine.members.Reconciler;
@@ -126,6 +127,9 @@ final class NodeStatus {
 
     /** Tasks only. */
     Checkup checkup() {
+        if (folders.hasLostDisk()) {
+            throw ErrorCode.UNAVAILABLE.because("The disk of " + self.id() + " has failed.");
+        }
         Engine.Builder builder = engine.builder();
         return new Checkup(builder == null ? 0 : builder.log().runningCount(), store == null ? null : store.checkup());
     }

@@ -47,6 +47,7 @@ import almanac.server.store.Trash;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -128,7 +129,7 @@ public final class RunningNode implements AutoCloseable {
                         () -> admission != null && admission.isPending())
                 : null;
 
-        HttpPeers peers = new HttpPeers(roster.current(), network, peerLoop);
+        HttpPeers peers = new HttpPeers(roster.contacts(), network, peerLoop);
         RemotePointerStore pointers =
                 new RemotePointerStore(roster.contacts(), network, self.followsShare() ? self.id() : null);
         NodeIdentity identity = new NodeIdentity(
@@ -149,9 +150,7 @@ public final class RunningNode implements AutoCloseable {
                 identity.pointers(),
                 peers);
         if (storeService != null) {
-            if (admission != null) {
-                own(() -> admission.leave(shared, storeService));
-            }
+            own(storeService::saveLedger);
             own(storeService);
         }
         own(identity);
@@ -161,7 +160,7 @@ public final class RunningNode implements AutoCloseable {
             if (storeService != null && admission == null) {
                 storeService.heed(changed);
             }
-            peers.learn(changed);
+            peers.learn(roster.contacts());
             pointers.learn(roster.contacts());
             if (pointerService != null) {
                 pointerService.learn(roster.contacts());
@@ -211,7 +210,9 @@ public final class RunningNode implements AutoCloseable {
                 new ServingProof(self.has(Role.SERVE) ? ProofFolder.of(self.id(), folder) : ProofFolder.NONE, witness);
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
         List<FolderWatch.Folder> used = foldersOf(self, folder, disk);
-        FolderWatch folders = own(new FolderWatch(used, scheduler.troubles()));
+        FolderWatch folders = own(new FolderWatch(used, scheduler.troubles(), scheduler::monotonicMillis));
+        Optional.ofNullable(pointerService).ifPresent(service -> service.watchDisk(folders::hasLostDisk));
+        Optional.ofNullable(storeService).ifPresent(service -> service.watchDisk(folders::hasLostDisk));
         DiskDelay delay =
                 own(new DiskDelay(Stream.concat(Stream.of(folder), used.stream().map(FolderWatch.Folder::path))
                         .toList()));
@@ -223,6 +224,10 @@ public final class RunningNode implements AutoCloseable {
                 new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService, reconciler);
         Enrolment.start(shared, self.entry(), status::checkup);
         ClusterCalls.answerWelcomes(shared, roster);
+        Seeds.start(shared, roster, members -> {
+            pointers.hear(members);
+            Optional.ofNullable(pointerService).ifPresent(service -> service.hear(members));
+        });
         if (reconciler != null) {
             reconciler.start();
         }
@@ -279,6 +284,11 @@ public final class RunningNode implements AutoCloseable {
 
     private static List<FolderWatch.Folder> foldersOf(NodeConfig self, Path folder, CopyFolder disk) {
         List<FolderWatch.Folder> folders = new ArrayList<>();
+        if (self.has(Role.POINTER)) {
+            // A spare has none until it is called in.
+            Path log = folder.resolve("pointer");
+            folders.add(new FolderWatch.Folder(Files.isDirectory(log) ? log : folder, true, _ -> {}));
+        }
         if (self.has(Role.STORE)) {
             folders.add(new FolderWatch.Folder(folder.resolve("store"), true, _ -> {}));
         }

@@ -31,6 +31,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     boolean hasQuorum(Report leader) {
         return others.stream()
                         .filter(other -> other.runs(leader.position().groupId())
+                                && !other.stalled()
                                 && leader.voters().contains(other.id()))
                         .count()
                 >= majority(leader.voters());
@@ -148,11 +149,20 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                                 >= majority(voters));
     }
 
+    /** Whether this member could come back from a reboot with no proof: by a cold start of all, or by joining the others. */
+    boolean canSpareSelf() {
+        return othersHoldQuorum()
+                || (absent().isEmpty()
+                        && present().stream()
+                                .noneMatch(member ->
+                                        !member.equals(self) && (member.phase() == Phase.BUSY || member.stalled())));
+    }
+
     /** Whether a majority would stay ready without this member. */
     boolean othersHoldQuorum() {
         return electorates()
                 .allMatch(voters -> others.stream()
-                                .filter(other -> other.ready() && voters.contains(other.id()))
+                                .filter(other -> other.ready() && !other.stalled() && voters.contains(other.id()))
                                 .count()
                         >= majority(voters));
     }
@@ -193,7 +203,9 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
 
     Optional<Report> fellowVoter() {
         return others.stream()
-                .filter(other -> other.runs(groupId()) && self.voters().contains(other.id()))
+                .filter(other -> other.runs(groupId())
+                        && !other.stalled()
+                        && self.voters().contains(other.id()))
                 .findFirst();
     }
 

@@ -54,6 +54,18 @@ final class Contacts {
         strangersAmong(ids).forEach(id -> members.find(id).ifPresent(node -> heard.put(id, NodeConfig.of(node))));
     }
 
+    /** Adds the pointer nodes among members that are later than those given. */
+    void hear(Membership members) {
+        if (members.epoch() > given.epoch()) {
+            lookUp(
+                    members.nodes().stream()
+                            .filter(node -> node.has(Role.POINTER))
+                            .map(Membership.Entry::id)
+                            .toList(),
+                    members);
+        }
+    }
+
     /** Asks a member about the strangers that its report names. */
     void inquire(NodeConfig member, Report report) {
         List<String> strangers = strangersAmong(report.listed());

@@ -7,11 +7,12 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a leader whose disk has stalled step down, since Ratis commits nothing that the leader hasn't synced. It has a
+ * Makes a leader whose disk has stalled step down, since Ratis commits nothing that the leader hasn't synced, and tells of any stalled log. It has a
  * thread of its own, which never touches the disk.
  */
 final class DiskWatch implements AutoCloseable {
@@ -24,6 +25,7 @@ final class DiskWatch implements AutoCloseable {
     private final long patienceMillis;
     private long flushedIndex;
     private int stalledChecks;
+    private volatile int unsyncedChecks;
     private volatile boolean closed;
 
     DiskWatch(RaftServer server, RaftServer.Division division, RaftSettings settings) {
@@ -45,6 +47,10 @@ final class DiskWatch implements AutoCloseable {
         });
     }
 
+    boolean isStalled() {
+        return unsyncedChecks == CHECKS_IN_PATIENCE;
+    }
+
     /** Stepping down helps only when a majority without the leader has synced more, so a shared disk causes no election. */
     private void check() throws IOException {
         long flushed = division.getRaftLog().getFlushIndex();
@@ -52,6 +58,9 @@ final class DiskWatch implements AutoCloseable {
         boolean holdsUp = followers != null
                 && Arrays.stream(followers).filter(index -> index > flushed).count() > (followers.length + 1) / 2;
         stalledChecks = holdsUp && flushed == flushedIndex ? stalledChecks + 1 : 0;
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        boolean waits = last != null && last.getIndex() > flushed && flushed == flushedIndex;
+        unsyncedChecks = waits ? Math.min(unsyncedChecks + 1, CHECKS_IN_PATIENCE) : 0;
         flushedIndex = flushed;
         if (stalledChecks == CHECKS_IN_PATIENCE) {
             stalledChecks = 0;

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +80,8 @@ final class Member implements AutoCloseable {
     private volatile Census census;
     private volatile boolean caughtUp;
     private volatile boolean slow;
+    private volatile BooleanSupplier hasLostDisk = () -> false;
+    private volatile long polledAtNanos = System.nanoTime();
     private volatile String note = "starting";
     private volatile boolean closed;
     /** What the disk holds, read once for each wait. */
@@ -104,7 +107,7 @@ final class Member implements AutoCloseable {
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
-    /** When it last found all the voters, or a quorum without itself. */
+    /** When it last found that the group {@linkplain Census#canSpareSelf could spare it}. */
     private long dispensableAtNanos = System.nanoTime() - LOST_NANOS;
 
     Member(
@@ -167,6 +170,28 @@ final class Member implements AutoCloseable {
         LockSupport.unpark(thread);
     }
 
+    void watchDisk(BooleanSupplier isLost) {
+        hasLostDisk = isLost;
+    }
+
+    /**
+     * Whether its disk keeps it from doing anything for the group. It then gives no report, so that the others act as they
+     * would beside a dead process. One that waits can still lend the log that it has read. Any thread.
+     */
+    boolean isLost() {
+        State now = state;
+        RaftRun run = now.run();
+        boolean works = run != null
+                ? !run.isStalled()
+                : now.phase() == Phase.WAITING && System.nanoTime() - polledAtNanos < LOST_NANOS;
+        return !works && hasLostDisk.getAsBoolean();
+    }
+
+    /** Takes in the members as a seed knows them. Any thread. */
+    void hear(Membership members) {
+        contacts.hear(members);
+    }
+
     @Nullable
     RaftRun run() {
         return state.run();
@@ -222,6 +247,7 @@ final class Member implements AutoCloseable {
                 run != null && run.leads(),
                 run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
                 run != null && (slow || succession.isStarved()),
+                run != null && run.isStalled(),
                 now.forced(),
                 now.invited(),
                 turn,
@@ -254,10 +280,10 @@ final class Member implements AutoCloseable {
     private void loop() {
         while (!closed) {
             long pauseMillis;
+            polledAtNanos = System.nanoTime();
             try {
-
                 census = poll();
-                if (census.absent().isEmpty() || census.othersHoldQuorum()) {
+                if (census.canSpareSelf()) {
                     dispensableAtNanos = System.nanoTime();
                 }
                 RaftRun run = run();
@@ -540,6 +566,7 @@ final class Member implements AutoCloseable {
             }
             return;
         }
+        run.renewPledgeIfDeleted();
         run.lengthenFirstElection();
         run.watch().stepDownIfAVoterGetsNothing(succession.slack());
         checkCaughtUp(run);

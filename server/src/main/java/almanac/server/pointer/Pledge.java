@@ -47,9 +47,11 @@ final class Pledge {
         }
     }
 
-    private final MemorySegment memory;
+    private final ProofFolder proofs;
+    private MemorySegment memory;
 
     Pledge(ProofFolder proofs, long run, long term, Position logEnd, List<NodeConfig> known) throws IOException {
+        this.proofs = proofs;
         Encoder rest = new Encoder().number(run).number(logEnd.era()).number(logEnd.groupId());
         byte[] tail = rest.list(known, (node, _) -> rest.text(addressOf(node))).toBytes();
         memory = proofs.begin(
@@ -89,6 +91,12 @@ final class Pledge {
 
     static void withdraw(ProofFolder proofs) throws IOException {
         proofs.drop(FILE);
+    }
+
+    synchronized void renewIfDeleted() throws IOException {
+        if (proofs.wasDeleted(FILE)) {
+            memory = proofs.begin(FILE, memory.toArray(ValueLayout.JAVA_BYTE));
+        }
     }
 
     synchronized void enter(long term) {

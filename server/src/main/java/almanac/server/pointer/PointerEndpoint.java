@@ -94,7 +94,9 @@ final class PointerEndpoint implements AutoCloseable {
         HttpServerResponse response = request.response();
         String path = request.path();
         RaftRun run = member.run();
-        if (path.equals(Wire.REPORT)) {
+        if (path.equals(Wire.REPORT) && member.isLost()) {
+            refuse(response, 503, "its disk has failed");
+        } else if (path.equals(Wire.REPORT)) {
             response.end(Buffer.buffer(member.report().toBytes()));
         } else if (path.equals(Wire.MEMBERS)) {
             response.end(Buffer.buffer(member.roll().toBytes()));

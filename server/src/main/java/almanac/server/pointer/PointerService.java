@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.engine.members.Reconciler;
 import almanac.engine.port.PointerStore.Changes;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -144,6 +146,16 @@ public final class PointerService implements Reconciler.Group, AutoCloseable {
     /** Takes in other members and seeds. The group's voters follow the map, and not these. */
     public void learn(ClusterConfig cluster) {
         member.learn(cluster);
+    }
+
+    /** Takes in the members as a seed knows them, only to ask their pointer nodes. */
+    public void hear(Membership members) {
+        member.hear(members);
+    }
+
+    /** A member that can do nothing while its disk is lost counts as absent. */
+    public void watchDisk(BooleanSupplier isLost) {
+        member.watchDisk(isLost);
     }
 
     @Override

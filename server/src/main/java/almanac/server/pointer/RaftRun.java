@@ -328,6 +328,15 @@ final class RaftRun implements AutoCloseable {
         return machine.isBehindLeadersLog() && !division.getInfo().isLeader();
     }
 
+    /** Whether entries have waited for a sync for some elections' time. */
+    boolean isStalled() {
+        return diskWatch.isStalled();
+    }
+
+    void renewPledgeIfDeleted() throws IOException {
+        machine.pledge().renewIfDeleted();
+    }
+
     boolean hasEntriesToApply() {
         return division.getRaftLog().getNextIndex() - 1 > map.position().index();
     }

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.PointerStore;
@@ -55,6 +56,11 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     /** Takes in other members and seeds. */
     public void learn(ClusterConfig changed) {
         contacts.learn(changed);
+    }
+
+    /** Takes in the members as a seed knows them, only to ask their pointer nodes. */
+    public void hear(Membership members) {
+        contacts.hear(members);
     }
 
     /** Swaps that take more than 16 MiB together go as several entries, one after the other. */

@@ -12,6 +12,7 @@ import java.util.List;
  * @param ticket random, and new for each process and each run; an invitation to a new group names one
  * @param position what it has applied if it runs, and the end of its log if it waits
  * @param slow whether it should lead only if no other can
+ * @param stalled whether it runs, yet its log has synced nothing for a while
  * @param forced whether the operator has told it not to wait for absent members
  * @param invited if it founded its group, the tickets of those who may enter with no barrier
  * @param turn its place in the queue of founders: 0, unless it has tried to found a group and not been ready since
@@ -28,11 +29,12 @@ record Report(
         boolean leads,
         boolean ready,
         boolean slow,
+        boolean stalled,
         boolean forced,
         List<Long> invited,
         long turn,
         long epoch) {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
 
     enum Phase {
         /** Reading its disk, fetching an image, starting or stopping. */
@@ -58,6 +60,7 @@ record Report(
                 in.flag(),
                 in.flag(),
                 in.flag(),
+                in.flag(),
                 in.list(Decoder::number),
                 in.number(),
                 in.number());
@@ -67,7 +70,13 @@ record Report(
         Encoder out = new Encoder().number(FORMAT_VERSION).text(id);
         out.list(listed, (member, _) -> out.text(member));
         out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
-        position.write(out).number(term).flag(leads).flag(ready).flag(slow).flag(forced);
+        position.write(out)
+                .number(term)
+                .flag(leads)
+                .flag(ready)
+                .flag(slow)
+                .flag(stalled)
+                .flag(forced);
         return out.list(invited, (invitee, _) -> out.number(invitee))
                 .number(turn)
                 .number(epoch)

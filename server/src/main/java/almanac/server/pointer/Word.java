@@ -36,6 +36,14 @@ record Word(String id, long groupId, long run, Voters voters, Map<String, Long> 
                 .toList();
         List<Word> current =
                 all.stream().filter(word -> !word.isOutdatedBy(all)).toList();
+        // A former voter's old list must not hold the present ones up. It might as well be switched off.
+        return isInMajorityOf(current)
+                || isInMajorityOf(current.stream()
+                        .filter(word -> voters.all().contains(word.id))
+                        .toList());
+    }
+
+    private boolean isInMajorityOf(List<Word> current) {
         return current.contains(this)
                 && current.stream()
                         .flatMap(word -> Stream.of(word.voters.now(), word.voters.before()))

@@ -50,7 +50,7 @@ final class LaneServer implements AutoCloseable {
             BooleanSupplier recovered,
             BooleanSupplier inDoubt,
             BooleanSupplier vouches,
-            BooleanSupplier slow,
+            Supplier<Wire.State> state,
             Missed missed,
             LongSupplier fence,
             Supplier<Wire.RepairLag> lag) {}
@@ -120,11 +120,7 @@ final class LaneServer implements AutoCloseable {
                 offload(readers, request, () -> send(request, name));
             }
         } else if (path.equals(Wire.STATE)) {
-            reply(
-                    request,
-                    200,
-                    Wire.NODE_STATE.encode(
-                            new Wire.State(node.objects.space().hasRoomForUploads(), node.slow.getAsBoolean())));
+            reply(request, 200, Wire.NODE_STATE.encode(node.state.get()));
         } else if (contentLength(request) > Wire.MAX_REQUEST_BYTES) {
             throw ErrorCode.TOO_LARGE.because("split the request");
         } else if (path.equals(Wire.READ)) {

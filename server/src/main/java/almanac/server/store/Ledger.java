@@ -22,10 +22,10 @@ import java.util.zip.CRC32C;
  * A fingerprint of each object that this node has confirmed and not deleted, kept in the {@link ProofFolder}. If the next
  * process finds them all on the disk, and the map still names their <em>run</em>, the node has lost nothing.
  *
- * <p>At a planned stop a copy goes to the disk, for the case of a reboot. It names no run, only a <em>ticket</em>, which takes the run's place in
- * the map. The next process puts a run back there before it confirms anything, so a copy that comes back with an old disk is void.
+ * <p>A planned stop <em>ends</em> the run, and a copy goes to the disk, for the case of a reboot. Every later process puts another run
+ * in the map before it confirms anything. So the copy lacks nothing as long as the map names the run that it ended, even on an old disk.
  *
- * <p>The file is an array of longs: the format, the run, the ticket or 0, whether the node lacked nothing that it had ever confirmed, and
+ * <p>The file is an array of longs: the format, the run, the ended run or 0, whether the node lacked nothing that it had ever confirmed, and
  * then the slots. A free slot holds 0, or the negated number of the next free one. Any thread.
  */
 @SuppressWarnings("ByteBufferBackingArray")
@@ -33,7 +33,7 @@ final class Ledger {
     private static final String FILE = "store";
     private static final int FORMAT = 0;
     private static final int RUN = 1;
-    private static final int TICKET = 2;
+    private static final int ENDED_RUN = 2;
     private static final int WHOLE = 3;
     private static final int FIRST_SLOT = 4;
     private static final long LAYOUT = (long) FIRST_SLOT << 32 | Versions.FORMAT;
@@ -69,7 +69,7 @@ final class Ledger {
         set(FORMAT, LAYOUT);
         if (isIntact) {
             set(RUN, last.get(RUN) == 0 ? new SecureRandom().nextLong() : last.get(RUN));
-            set(TICKET, last.get(TICKET));
+            set(ENDED_RUN, last.get(ENDED_RUN));
             set(WHOLE, last.get(WHOLE));
         } else {
             beginRun();
@@ -87,25 +87,29 @@ final class Ledger {
         set(RUN, new SecureRandom().nextLong());
     }
 
-    synchronized long ticket() {
-        return get(TICKET);
+    synchronized long endedRun() {
+        return get(ENDED_RUN);
     }
 
-    /** For a process that will confirm nothing more. Returns the ticket. */
-    synchronized long save() throws IOException {
-        set(TICKET, new SecureRandom().nextLong());
+    /** For a process that will confirm nothing more. */
+    synchronized void save() throws IOException {
+        // One that never read its disk, or never entered its run, leaves what it found.
+        if (!isKept || endedRun() != 0) {
+            return;
+        }
+        set(ENDED_RUN, run());
+        set(RUN, new SecureRandom().nextLong());
         ByteBuffer copy =
                 ByteBuffer.wrap(longs.asSlice(0, (long) unused * Long.BYTES).toArray(ValueLayout.JAVA_BYTE));
         copy.putLong(RUN * Long.BYTES, 0);
         Disk.sync(Files.write(
                 saved, copy.putLong(RUN * Long.BYTES, checksum(copy.array())).array()));
         Disk.sync(saved.resolveSibling(""));
-        return ticket();
     }
 
-    /** Once the map can't come to name the ticket any more. */
-    synchronized void voidTicket() {
-        set(TICKET, 0);
+    /** Once the map names this process's run. */
+    synchronized void forgetEndedRun() {
+        set(ENDED_RUN, 0);
         var _ = saved.toFile().delete();
     }
 
@@ -153,6 +157,12 @@ final class Ledger {
     synchronized void remove(int slot) {
         set(slot, -lastFreed);
         lastFreed = slot;
+    }
+
+    synchronized void renewIfDeleted() throws IOException {
+        if (proofs.wasDeleted(FILE)) {
+            longs = proofs.begin(FILE, longs.toArray(ValueLayout.JAVA_BYTE));
+        }
     }
 
     private void grow() {

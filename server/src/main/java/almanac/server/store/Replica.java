@@ -63,7 +63,7 @@ final class Replica {
                 .thenApply(Wire.NODE_STATE::decode)
                 .whenComplete((state, failure) -> {
                     probing = false;
-                    refusing = failure != null;
+                    refusing = failure != null || state.hasLostDisk();
                     if (failure == null) {
                         answering = true;
                         roomForUploads = state.hasRoomForUploads();

@@ -69,6 +69,7 @@ public final class StoreService implements AutoCloseable {
     private final CountDownLatch closing = new CountDownLatch(1);
     private volatile boolean recovered;
     private volatile boolean slow;
+    private volatile BooleanSupplier hasLostDisk = () -> false;
     private volatile @Nullable String recoveryError;
 
     private StoreService(
@@ -100,7 +101,7 @@ public final class StoreService implements AutoCloseable {
                 () -> recovered,
                 inDoubt,
                 this::vouches,
-                () -> slow,
+                () -> new Wire.State(objects.space().hasRoomForUploads(), slow, hasLostDisk.getAsBoolean()),
                 new Missed(peers::followers),
                 peers::fence,
                 peers::repairLag);
@@ -175,18 +176,22 @@ public final class StoreService implements AutoCloseable {
         return recovered ? OptionalLong.of(ledger.run()) : OptionalLong.empty();
     }
 
-    /** What the map may name in the run's place, if the last process {@linkplain #saveLedger saved its ledger}. Otherwise 0. */
-    public long ticket() {
-        return ledger.ticket();
+    /** The run that the last process ended when it {@linkplain #saveLedger saved its ledger}, or 0. */
+    public long endedRun() {
+        return ledger.endedRun();
     }
 
-    public void voidTicket() {
-        ledger.voidTicket();
+    public void forgetEndedRun() {
+        ledger.forgetEndedRun();
     }
 
-    /** Once it is closed. The ledger outlasts a reboot if the map then names the result. */
-    public long saveLedger() throws IOException {
-        return ledger.save();
+    /** Once it is closed. It lets the ledger outlast a reboot, and needs no other node. */
+    public void saveLedger() {
+        try {
+            ledger.save();
+        } catch (IOException e) {
+            LOG.warn("After a reboot this node will have no proof that its disk isn't old: {}", e.toString());
+        }
     }
 
     /** For a run that the map doesn't name, since another process may have confirmed objects meanwhile. */
@@ -212,6 +217,11 @@ public final class StoreService implements AutoCloseable {
     /** While it is slow, clients turn to it last. */
     public void setSlow(boolean isSlow) {
         slow = isSlow;
+    }
+
+    /** While its disk is lost, others treat it as they do a node that is down. It still gives them what it can read. */
+    public void watchDisk(BooleanSupplier isLost) {
+        hasLostDisk = isLost;
     }
 
     /** Takes in the members, which must be no older than this process. Until the first call it must be in doubt. */
@@ -348,6 +358,7 @@ public final class StoreService implements AutoCloseable {
         recovered = true;
         long repairMillis = settings.repairMillis();
         repeat("store-peers", () -> RECONCILE_RETRY_MILLIS, this::followNewPeers);
+        repeat("store-ledger", () -> repairMillis, ledger::renewIfDeleted);
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
         Path another = folder.resolve(Disk.IDENTITY_FILE);
         repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(another));

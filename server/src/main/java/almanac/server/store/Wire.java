@@ -135,14 +135,15 @@ final class Wire {
             (out, lag) -> out.appendLong(lag.fence).appendLong(lag.millis),
             in -> new RepairLag(in.getLong(), in.getLong()));
     /** What a probe learns. */
-    record State(boolean hasRoomForUploads, boolean isSlow) {}
+    record State(boolean hasRoomForUploads, boolean isSlow, boolean hasLostDisk) {}
 
     static final Codec<State> NODE_STATE = new Codec<>(
             (out, state) -> {
                 flag(out, state.hasRoomForUploads());
                 flag(out, state.isSlow());
+                flag(out, state.hasLostDisk());
             },
-            in -> new State(in.get() != 0, in.get() != 0));
+            in -> new State(in.get() != 0, in.get() != 0, in.get() != 0));
     static final Codec<List<String>> NAMES = new Codec<String>(Wire::text, Wire::name).list();
     static final Codec<List<Range>> RANGES = new Codec<Range>(
                     (out, range) ->

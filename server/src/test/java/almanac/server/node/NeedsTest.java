@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,13 +38,38 @@ class NeedsTest {
         Path scratch = folder.resolve("scratch");
         AtomicInteger failures = new AtomicInteger();
         var watched = new FolderWatch.Folder(scratch, true, _ -> failures.incrementAndGet());
-        try (FolderWatch watch = new FolderWatch(List.of(watched), new Troubles(() -> 0))) {
+        try (FolderWatch watch = new FolderWatch(List.of(watched), new Troubles(() -> 0), () -> 0)) {
             StoreCluster.await("it has tried again", () -> failures.get() >= 2);
             assertThat(watch.isSound()).isFalse();
 
             Files.createDirectory(scratch);
             StoreCluster.await("it is sound", watch::isSound);
             assertThat(scratch).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void diskWithSavedWritesIsLostWhileItFailsOrHangs() throws IOException {
+        Path store = folder.resolve("store");
+        AtomicLong nowMillis = new AtomicLong();
+        CompletableFuture<Boolean> reached = new CompletableFuture<>();
+        CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+        var hanging = new FolderWatch.Folder(store, true, _ -> {
+            reached.complete(true);
+            thawed.join();
+        });
+        try (FolderWatch watch = new FolderWatch(List.of(hanging), new Troubles(() -> 0), nowMillis::get)) {
+            reached.join();
+            nowMillis.set(5000);
+            assertThat(watch.hasLostDisk()).isFalse();
+            nowMillis.set(60_000);
+            assertThat(watch.hasLostDisk()).isTrue();
+
+            nowMillis.set(0);
+            thawed.complete(true);
+            StoreCluster.await("it has failed for good", watch::hasLostDisk);
+            Files.createDirectory(store);
+            StoreCluster.await("it is back", () -> !watch.hasLostDisk());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.pointer.Report.Phase;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CensusTest {
@@ -14,6 +15,17 @@ class CensusTest {
     void groupIsLostWhenItsMajorityNeedsANewcomerThatTheRestartedLeaderNeverTookIn() {
         assertThat(censusWhereTheNewcomerKnows(THREE).groupIsLost()).isTrue();
         assertThat(censusWhereTheNewcomerKnows(FOUR).groupIsLost()).isFalse();
+    }
+
+    @Test
+    void memberIsNeededBesideOneThatStaysBusy() {
+        List<Report> others = List.of(report("p1", Phase.RUNNING, THREE), report("p2", Phase.RUNNING, THREE));
+        for (Phase phase : List.of(Phase.BUSY, Phase.WAITING)) {
+            List<Report> all = Stream.concat(others.stream(), Stream.of(report("p3", phase, THREE)))
+                    .toList();
+            assertThat(new Census(report("p0", Phase.RUNNING, FOUR), all, List.of()).canSpareSelf())
+                    .isEqualTo(phase == Phase.WAITING);
+        }
     }
 
     private static Census censusWhereTheNewcomerKnows(List<String> voters) {
@@ -35,6 +47,7 @@ class CensusTest {
                 id.hashCode(),
                 Position.firstOf(2, 7),
                 1,
+                false,
                 false,
                 false,
                 false,

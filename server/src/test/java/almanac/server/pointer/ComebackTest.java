@@ -219,6 +219,32 @@ class ComebackTest {
         assertThat(self.isConfirmedBy(List.of(later))).isFalse();
     }
 
+    @Test
+    void formerVoterWithAnOldListHoldsNobodyUp() {
+        Word former = new Word("x", 7, 0, Voters.of(List.of("a", "x", "y", "z")), Map.of());
+        Word self = new Word("a", 7, 0, THREE, Map.of());
+
+        assertThat(self.isConfirmedBy(List.of(former, new Word("b", 7, 0, THREE, Map.of()))))
+                .isTrue();
+        assertThat(self.isConfirmedBy(List.of(former))).isFalse();
+    }
+
+    @Test
+    void pledgeThatIsDeletedUnderItsProcessIsMadeAgain() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.stop(2);
+            group.proofs(1).drop(Pledge.FILE);
+            await("it is back", () -> Pledge.leftIn(group.proofs(1)).isPresent());
+            group.put("first", "kept");
+
+            group.crash(1);
+            group.start(1);
+            group.put("second", "kept");
+
+            assertThat(group.read()).containsOnlyKeys("first", "second");
+        }
+    }
+
     /** New processes that have never seen it take it for lost at once. */
     private static void loseTwoLongAgo(PointerGroup group) {
         group.stop(2);

@@ -90,6 +90,35 @@ class PointerStallTest {
     }
 
     @Test
+    void followerWhoseDiskHangsStandsInForNobodyAndThenCountsAsAbsent() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+            int leader = group.leader();
+            int hung = (leader + 1) % 3;
+            RaftRun run = ((Member) field(group.service(hung), "member")).run();
+            RaftServer.Division division = (RaftServer.Division) field(run, "division");
+            // The log's writer needs this lock after each sync.
+            synchronized (field(field(division.getRaftLog(), "fileLogWorker"), "writeTasks")) {
+                await("its log has stalled", () -> {
+                    group.put("key", "kept");
+                    return run.isStalled();
+                });
+                await(
+                        "the leader is needed",
+                        () -> group.service(leader).status().get("safe_to_stop").equals(false));
+
+                group.service(hung).watchDisk(() -> true);
+                await(
+                        "it is absent",
+                        () -> group.service(leader).status().get("absent").equals(List.of("p" + hung)));
+            }
+            group.service(hung).watchDisk(() -> false);
+            await(
+                    "it stands in again",
+                    () -> group.service(leader).status().get("safe_to_stop").equals(true));
+        }
+    }
+
+    @Test
     void leaderWhoseDiskStallsInASnapshotMakesWayToo() throws Exception {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_snapshot_bytes", "65536"))) {
             int stalled = group.leader();

@@ -26,6 +26,20 @@ class ProgressWatchTest {
     private static Report report(String id, long term) {
         Position start = Position.firstOf(2, 7);
         return new Report(
-                id, VOTERS, VOTERS, Report.Phase.RUNNING, 1, start, term, false, false, false, false, List.of(), 0, 0);
+                id,
+                VOTERS,
+                VOTERS,
+                Report.Phase.RUNNING,
+                1,
+                start,
+                term,
+                false,
+                false,
+                false,
+                false,
+                false,
+                List.of(),
+                0,
+                0);
     }
 }

@@ -70,21 +70,39 @@ class LedgerTest {
     }
 
     @Test
-    void savedLedgerOutlastsARebootWithItsTicketButNotItsRun() throws IOException {
+    void savedLedgerOutlastsARebootButEndsItsRun() throws IOException {
         List<Seal> disk = List.of(new Seal("pack/1", 1, 0, 1));
         Ledger ledger = restartWith(disk);
         ledger.setWhole(true);
-        long ticket = ledger.save();
+        long ended = ledger.run();
+        ledger.save();
+        Ledger restarted = restartWith(disk);
+        assertThat(restarted.endedRun()).isEqualTo(ended);
+        assertThat(restarted.run()).isNotIn(0L, ended);
 
         Ledger next = rebootWith(disk);
         assertThat(next.isWhole()).isTrue();
-        assertThat(next.ticket()).isEqualTo(ticket);
-        assertThat(next.run()).isNotIn(0L, ledger.run(), rebootWith(disk).run());
+        assertThat(next.endedRun()).isEqualTo(ended);
+        assertThat(next.run()).isNotIn(0L, ended, ledger.run(), rebootWith(disk).run());
         assertThat(rebootWith(List.of()).isWhole()).isFalse();
 
         byte[] saved = Files.readAllBytes(folder.resolve("ledger"));
         Files.write(folder.resolve("ledger"), Arrays.copyOf(saved, saved.length - Long.BYTES));
         assertThat(rebootWith(List.of()).isWhole()).isFalse();
+    }
+
+    @Test
+    void ledgerThatIsDeletedUnderItsProcessIsMadeAgain() throws IOException {
+        Ledger ledger = restartWith(List.of());
+        ledger.setWhole(true);
+        ProofFolder.of("store-1", folder).forget();
+
+        ledger.renewIfDeleted();
+        Seal later = new Seal("pack/1", 1, 0, 1);
+        ledger.add(later);
+
+        assertThat(restartWith(List.of(later)).run()).isEqualTo(ledger.run());
+        assertThat(restartWith(List.of()).isWhole()).isFalse();
     }
 
     private Ledger rebootWith(List<Seal> disk) throws IOException {

@@ -40,6 +40,16 @@ class StoreNodeFaultTest extends StoreScenario {
     }
 
     @Test
+    void peerWhoseDiskIsLostCountsAsCutOff() {
+        start(3, Map.of());
+        cluster.node(2).watchDisk(() -> true);
+        List<String> lost = List.of(cluster.config().nodes().get(2).id());
+
+        StoreCluster.await(
+                "it is named", () -> lost.equals(cluster.node(0).status().get("cut_off_from")));
+    }
+
+    @Test
     void oneStoppedNodeStopsNothingAndCatchesUpBeforeItIsReady() {
         start(3, Map.of());
         putSome("before");
