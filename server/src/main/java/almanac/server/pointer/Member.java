@@ -107,8 +107,11 @@ final class Member implements AutoCloseable {
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
-    /** When it last found that the group {@linkplain Census#canSpareSelf could spare it}. */
+    /** When it last found all the voters, or a quorum without itself. */
     private long dispensableAtNanos = System.nanoTime() - LOST_NANOS;
+
+    /** The same without those that are busy or stalled. At a start all are busy, so that counts only once it lasts. */
+    private long sparedAtNanos = System.nanoTime();
 
     Member(
             ClusterConfig cluster,
@@ -283,8 +286,11 @@ final class Member implements AutoCloseable {
             polledAtNanos = System.nanoTime();
             try {
                 census = poll();
-                if (census.canSpareSelf()) {
+                if (census.absent().isEmpty() || census.othersHoldQuorum()) {
                     dispensableAtNanos = System.nanoTime();
+                }
+                if (census.canSpareSelf()) {
+                    sparedAtNanos = System.nanoTime();
                 }
                 RaftRun run = run();
                 if (run == null) {
@@ -305,7 +311,8 @@ final class Member implements AutoCloseable {
         }
         boolean wasRunning = run() != null;
         stop();
-        if (wasRunning && System.nanoTime() - dispensableAtNanos > LOST_NANOS) {
+        long now = System.nanoTime();
+        if (wasRunning && Math.max(now - dispensableAtNanos, now - sparedAtNanos) > LOST_NANOS) {
             census.fellowVoter().ifPresent(this::leavePledgeWith);
         }
     }
