@@ -91,6 +91,7 @@ public final class Cleaner {
     private final Eraser eraser;
     private final Suspects suspects = new Suspects();
     private final Clearances clearances = new Clearances();
+    private final Absences absences;
     private Marks marks;
     private long horizonGeneration = -1;
     private long horizonAtMillis;
@@ -104,6 +105,7 @@ public final class Cleaner {
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
         this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
+        this.absences = new Absences(node);
         this.marks = new Marks(node);
     }
 
@@ -202,6 +204,9 @@ public final class Cleaner {
                 live);
         nextWindow = window.next();
         isInFirstPass &= !window.endsPass();
+        if (window.endsPass()) {
+            absences.notePass(!onHold && erasures.stream().anyMatch(erasure -> Eraser.hasExpired(erasure, horizon)));
+        }
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
@@ -291,7 +296,9 @@ public final class Cleaner {
                 stuckPacks,
                 erasure -> look.hasAllPacks() && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
-        eraser.forget(erasures, look.horizon());
+        if (absences.areOver()) {
+            eraser.forget(erasures, look.horizon());
+        }
     }
 
     /** One by one, since an upload's objects include those of its attempts that failed. */

@@ -234,11 +234,15 @@ final class Eraser {
         });
     }
 
-    /** Lets go of the records whose garbage has expired by age too. */
+    static boolean hasExpired(Versioned<Erasure> erasure, Horizon horizon) {
+        return erasure.get().isDone()
+                && erasure.generation() < horizon.history().expiredBefore();
+    }
+
+    /** Lets go of the records whose garbage has expired by age too, unless a pass over the segments still needs them. */
     void forget(List<Versioned<Erasure>> erasures, Horizon horizon) {
         List<Versioned<Erasure>> expired = erasures.stream()
-                .filter(erasure -> erasure.get().isDone()
-                        && erasure.generation() < horizon.history().expiredBefore())
+                .filter(erasure -> !isMidway && hasExpired(erasure, horizon))
                 .toList();
         Tasks.forEach(
                 scheduler,

@@ -116,7 +116,7 @@ final class Scene {
         play(SHORT_HISTORY_MILLIS, 10 * SHORT_HISTORY_MILLIS, isLarge ? TINY : Settings.Sizes.DEFAULT, 8, script);
     }
 
-    private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
+    static void play(long historyMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
         play(historyMillis, historyMillis, sizes, rowsPerChunk, script);
     }
 
