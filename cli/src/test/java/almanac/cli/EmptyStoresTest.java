@@ -245,12 +245,16 @@ class EmptyStoresTest {
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
     }
 
-    @Test
-    void replacedProcessRefusesAndLeavesItsSuccessorAlone() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedProcessRefusesAndLeavesItsSuccessorAlone(boolean successorHasACopy) throws Exception {
         start(3);
         ClusterConfig config = cluster.config();
         NodeConfig store = threeStores().getLast();
         takeDisk(store, store.id());
+        if (successorHasACopy) {
+            FrozenFormatsTest.copy(home.resolve(store.id()), disk(store));
+        }
         cluster.up();
         NodeConfig given = new NodeConfig(
                 store.id(),
@@ -278,6 +282,11 @@ class EmptyStoresTest {
             Installation.await(
                     "the old process refuses",
                     () -> health(http, given).body().contains("Another process answers under this store node's name"));
+            if (successorHasACopy) {
+                // The two look alike, so the successor takes its name back only after the other has claimed it.
+                Installation.await(
+                        "the successor is ready", () -> health(http, store).statusCode() == 200);
+            }
             assertThat(health(http, store).statusCode()).isEqualTo(200);
             cluster.kill(threeStores().getFirst().id());
             assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * So it may only while every object has a replica on some node that holds its share. Any thread.
  */
 public final class Admission {
+    private static final String TWIN =
+            "Another process answers under this store node's name, with another folder. Stop the one that was replaced";
+
     private final String self;
     private final Path folder;
     private final Witness witness;
@@ -48,6 +51,10 @@ public final class Admission {
     private volatile boolean enrolled;
     /** Whether the map has named the {@link StoreRun} of this process. */
     private volatile boolean hasRun;
+    /** Whether it has since named another's, as when two machines run copies of one folder. */
+    private volatile boolean isOusted;
+
+    private volatile long run;
 
     private volatile @Nullable String refusal;
 
@@ -84,6 +91,10 @@ public final class Admission {
         return tag;
     }
 
+    long run() {
+        return run;
+    }
+
     @Nullable
     String refusal() {
         return refusal;
@@ -115,10 +126,20 @@ public final class Admission {
         // Once it is enrolled the node vouches for absences, so it must know all its peers by then.
         service.heed(roster.current());
         FolderTag own = tag;
-        OptionalLong run = service.run();
+        OptionalLong claimed = service.run();
+        run = claimed.orElse(0);
         boolean isOwnFolder = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
-        if (isOwnFolder && run.isPresent() && !hasRun) {
-            enterRun(new StoreRun(run.getAsLong()), node, service);
+        StoreRun named = node.catalog().get(StoreRun.FAMILY, self);
+        if (hasRun && named != null && named.id() != run) {
+            hasRun = false;
+            enrolled = false;
+            isOusted = true;
+        }
+        if (isOwnFolder && claimed.isPresent() && !hasRun) {
+            if (isOusted) {
+                takeNameBack(service);
+            }
+            enterRun(new StoreRun(run), node, service);
         }
         enrolled = isOwnFolder && hasRun;
         refusal = isOwnFolder ? null : refusal;
@@ -147,7 +168,18 @@ public final class Admission {
             }
         }
         service.forgetEndedRun();
+        run = service.run().orElseThrow();
         hasRun = true;
+        isOusted = false;
+    }
+
+    /** Only the process that the others reach goes on. It lacks what the other took meanwhile. */
+    private void takeNameBack(StoreService service) {
+        if (askPeersWhoHasThisName().stream().anyMatch(word -> word.run() != run)) {
+            refusal = TWIN;
+            throw new Refusal(TWIN);
+        }
+        service.reconcileAnew();
     }
 
     private void enrol(Point point, Node node, StoreService service) {
@@ -213,8 +245,7 @@ public final class Admission {
             throw ErrorCode.UNAVAILABLE.because("No other store node reaches this one at its url.");
         }
         if (!reached.stream().allMatch(word -> own.equals(word.tag()))) {
-            throw new Refusal(
-                    "Another process answers under this store node's name, with another folder. Stop the one that was replaced");
+            throw new Refusal(TWIN);
         }
     }
 

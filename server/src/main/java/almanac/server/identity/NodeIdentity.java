@@ -200,7 +200,8 @@ public final class NodeIdentity implements AutoCloseable {
                 map.isFollowing(),
                 member == null ? null : member.objection(),
                 admission == null ? Standing.NEW : admission.standing(),
-                admission == null ? null : admission.tag());
+                admission == null ? null : admission.tag(),
+                admission == null ? 0 : admission.run());
     }
 
     /** A reason counts once it is there for a second time, since an ordinary cold start passes through some. */

@@ -120,6 +120,6 @@ class AdmissionTest {
             case 'r' -> FolderTag.random();
             default -> LAST_USED;
         };
-        return new Testimony("a node", seen, false, null, standing, tag);
+        return new Testimony("a node", seen, false, null, standing, tag, 0);
     }
 }

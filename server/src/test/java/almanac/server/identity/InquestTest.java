@@ -54,7 +54,7 @@ class InquestTest {
     @Test
     void emptyStoreGoesToAMapWithTablesOnceAFolderIsForced() {
         Testimony empty = new Testimony("store-1", null, false, null);
-        Testimony forced = new Testimony("store-2", null, false, null, Standing.SETTLED, null);
+        Testimony forced = new Testimony("store-2", null, false, null, Standing.SETTLED, null, 0);
         Changes map = mapNaming(sealed(1), 50);
 
         assertThatThrownBy(() -> Adoption.check(map, store, List.of(empty))).hasMessageContaining("lacks");
@@ -66,7 +66,7 @@ class InquestTest {
 
     @Test
     void forcedFolderGivesNoOtherClustersObjectsToAMap() {
-        Testimony forced = new Testimony("store-1", null, false, null, Standing.SETTLED, null);
+        Testimony forced = new Testimony("store-1", null, false, null, Standing.SETTLED, null, 0);
         store.put(ObjectNames.pack(7, 0), sealed(2), Lane.BULK).join();
 
         assertThatThrownBy(() -> Adoption.check(mapNaming(sealed(1), 50), store, List.of(forced)))
