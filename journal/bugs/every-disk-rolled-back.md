@@ -1,7 +1,7 @@
 # The old history goes on if every disk is rolled back
 
-Names: upkeep-known11
-State: not a bug, but [a documented limit](../../docs/run/backup.md#disk-snapshots-are-not-backups)
+Names: every-disk-rolled-back, upkeep-known11
+State: open
 
 ## Who found it
 
@@ -17,7 +17,7 @@ Nothing is left that knows of the later writes.
 
 ## Why it stays
 
-The disks are byte for byte those of a cluster that was stopped at the earlier time, and that one must start. Only a witness outside the cluster could tell them apart. No fix was tried.
+The disks are byte for byte those of a cluster that was stopped at the earlier time, and that one must start. Only a witness outside the cluster could tell them apart. No fix was tried. A second model checked this argument, and found that it holds.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # With one of three pointer nodes lost, restarting another stops writes
 
-Names: record-5, read-only-pointer
-State: fixed
+Names: restart-beside-lost-member, record-5, read-only-pointer
+State: open
 
 ## Who found it
 
@@ -23,7 +23,7 @@ A restarted node neither votes nor counts as ready until it has caught up from t
 
 A restarted process now has [proof from the machine's memory](../proof.md). After a reboot there is none, and the wait remains, for this reason.
 
-Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. 
+Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. A second model checked this argument. The other nodes' points of history are no way out: they trail the log, and the nodes that saw the swap may have been lost with the first machine. So the bug stays open for a machine's crash.
 
 A read-only node could lend its log to a cold start, if it could start. That was weighed and not built. Without its exclusive lock and its `pid` file, `down` and `up` couldn't find the process; `up` couldn't open its log; and its other roles need a writable folder too. A writable copy of the folder ends the wait, with no force.
 
@@ -33,4 +33,4 @@ A small file in `/dev/shm`, and one swap for each start without proof.
 
 ## Test
 
-`ComebackTest` and `RestartsTest`.
+`ComebackTest` and `RestartsTest`. `ComebackTest.voterComesBackFromAPowerCutBesideALostOne` is expected to fail.

@@ -1,7 +1,7 @@
 # A serving node that restarted in an outage answered only 503
 
 Names: restart-in-an-outage
-State: fixed
+State: open
 
 ## Who found it
 
@@ -17,7 +17,9 @@ Without a map it could check no token, and knew of no table.
 
 ## Fix
 
-It [asks the nodes that lived on, and forwards](../slow-nodes.md#a-node-that-starts-without-a-map). It still doesn't answer from its own disk.
+It [asks the nodes that lived on, and forwards](../slow-nodes.md#a-node-that-starts-without-a-map). A process that restarts also [answers from its own disk, by its proof](../restart-in-outage.md).
+
+The bug stays open where every copy's machine reboots, or where both services are down. A second model checked the argument. A rebooted node can't tell its disk from an older one, nor learn what it has answered since, so any answer could go backward. The copies' last edits may also be nowhere but in the store.
 
 ## Cost
 
@@ -25,4 +27,4 @@ None outside such an outage.
 
 ## Test
 
-`StrandedNodesTest`.
+`StrandedNodesTest`. Its `everyCopyRebootsInAnOutageAndStillAnswers` is expected to fail.

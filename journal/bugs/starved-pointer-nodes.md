@@ -1,7 +1,7 @@
 # Starved pointer nodes had no leader for a minute
 
-Names: user-5
-State: fixed
+Names: starved-pointer-nodes, user-5
+State: open
 
 ## Who found it
 
@@ -21,8 +21,8 @@ Every wait was fixed, so each guard took slowness for a fault.
 
 ## Cost
 
-A starved member is as much later to replace a frozen leader. Edits can still stop for some seconds at a time.
+A starved member is as much later to replace a frozen leader. Edits can still stop for up to 12 s at a time, which has not been traced, so the bug is only narrowed.
 
 ## Test
 
-`SuccessionTest` has the rules for the waits. The whole case is timed, so it is only in `experiments/outages`.
+`SuccessionTest` has the rules for the waits. The whole case is timed, so it is only in `experiments/outages`, and has no test that is expected to fail.

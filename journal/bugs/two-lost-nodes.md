@@ -1,7 +1,7 @@
 # Two lost nodes blocked each other's removal
 
-Names: ops1-3
-State: fixed
+Names: two-lost-nodes, ops1-3
+State: open
 
 ## Who found it
 
@@ -17,7 +17,9 @@ Every change wanted all other nodes ready, and the rollout would then have start
 
 ## Fix
 
-A change leaves alone the dead nodes that it doesn't need. One of the pointer nodes needs those, and one of the stores needs all nodes, so lost store nodes are removed last. Two lost pointer nodes, or two lost store nodes, still block each other: one of them must be started again, with an empty folder if need be.
+A change leaves alone the dead nodes that it doesn't need.
+
+The bug stays open for two lost voters of three, and for two lost store nodes outside one zone. One of them must be started again, with an empty folder if need be. A second model checked why. The two may have confirmed a write between them in their last moment, and no other node can know that they didn't. To go on by itself, the cluster would have to give such writes up. Starting one empty is the operator's consent to that. Two lost voters of five are removed like any others.
 
 ## Cost
 
@@ -25,4 +27,4 @@ None.
 
 ## Test
 
-`LostNodesTest`. It was not run on the old code; the tester's script was.
+`LostNodesTest`. It was not run on the old code; the tester's script was. `RemovalsTest.twoDeadStoreNodesOfFiveCanBeRemoved` is expected to fail.

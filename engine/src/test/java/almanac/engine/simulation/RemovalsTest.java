@@ -12,6 +12,7 @@ import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
 import almanac.engine.members.Wait;
 import almanac.engine.port.StoreEpoch;
+import almanac.reference.KnownBug;
 import almanac.reference.Seeds;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +79,25 @@ class RemovalsTest {
             force(fleet, role + "-3");
             force(fleet, role + "-2");
             assertThat(waits(fleet)).singleElement().asString().contains("Only " + role + "-1");
+        });
+    }
+
+    @Test
+    @KnownBug("two-lost-nodes")
+    void twoDeadStoreNodesOfFiveCanBeRemoved() {
+        play((_, fleet) -> {
+            fleet.add("store-4");
+            fleet.add("store-5");
+            fleet.await(
+                    "all have their shares",
+                    () -> fleet.listed().size() == 5
+                            && fleet.membership().stores().isSettled());
+            fleet.crash("store-1", "store-2");
+
+            fleet.request(new Requests.Remove("store-1", false, false));
+            fleet.request(new Requests.Remove("store-2", false, false));
+
+            fleet.await("both are retired", () -> fleet.membership().retired().size() == 2);
         });
     }
 

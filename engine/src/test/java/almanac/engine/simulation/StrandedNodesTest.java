@@ -4,6 +4,7 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import almanac.engine.catalog.ServingRun;
 import almanac.engine.core.Caller;
@@ -17,6 +18,7 @@ import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
 import almanac.engine.tenant.Tokens;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -165,6 +167,27 @@ class StrandedNodesTest {
             Answer answer = Scene.copy(holder, "k0");
             assertThat(answer == null ? null : answer.version()).isEqualTo(catchesUp ? null : version);
             assertThat(answer == null || answer.stale()).isTrue();
+        });
+    }
+
+    @Test
+    @KnownBug("restart-in-an-outage")
+    void everyCopyRebootsInAnOutageAndStillAnswers() {
+        Scene.small(scene -> {
+            long version = scene.replace("", file(20, "1")).version();
+            scene.outside.sleep(1000);
+            cutAllFromThePointers(scene);
+            for (Machine machine : scene.cluster.with(Role.SERVE)) {
+                machine.crash();
+                machine.proof = new FakeProof();
+                machine.start();
+            }
+            scene.outside.sleep(30_000);
+
+            assertThatCode(() -> assertThat(
+                                    lookUp(scene, holder(scene), TABLE, 0).version())
+                            .isEqualTo(version))
+                    .doesNotThrowAnyException();
         });
     }
 

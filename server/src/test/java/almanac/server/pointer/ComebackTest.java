@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Changes;
+import almanac.reference.KnownBug;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Point;
 import java.io.IOException;
@@ -135,6 +136,41 @@ class ComebackTest {
     }
 
     @Test
+    @KnownBug("resumed-vm-rolls-back-the-proof")
+    void machineThatIsRolledBackWithItsMemoryLosesNoSwap() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "old");
+            byte[] pledge = group.proofs(1).read(Pledge.FILE).orElseThrow().array();
+            group.saveDisk(1);
+            leaveTheLastSwapOnlyOnOneAndTwo(group);
+            group.rollBack(1);
+            group.proofs(1).begin(Pledge.FILE, pledge);
+
+            group.start(0, 1);
+            awaitReadyOrWaiting(group, 1);
+            group.startAll();
+
+            assertThat(group.read()).isEqualTo(Map.of("key", "new"));
+        }
+    }
+
+    @Test
+    @KnownBug("restart-beside-lost-member")
+    void voterComesBackFromAPowerCutBesideALostOne() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.stop(2);
+            group.put("key", "kept");
+            group.stop(1);
+            Files.deleteIfExists(group.folder(1).resolve("receipt"));
+
+            group.start(1);
+            awaitReadyOrWaiting(group, 1);
+
+            assertThat(group.service(1).isReady()).isTrue();
+        }
+    }
+
+    @Test
     void pledgeFromBeforeARunOnAnotherMachineIsVoid() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             group.crash(1);
@@ -242,6 +278,16 @@ class ComebackTest {
             group.put("second", "kept");
 
             assertThat(group.read()).containsOnlyKeys("first", "second");
+        }
+    }
+
+    /** Or until it has given up resuming. */
+    private static void awaitReadyOrWaiting(PointerGroup group, int member) {
+        try (MemberCalls calls = new MemberCalls(group.network)) {
+            await("it has decided", () -> {
+                Report report = calls.report(group.node(member)).join();
+                return report.ready() || report.phase() == Report.Phase.WAITING;
+            });
         }
     }
 

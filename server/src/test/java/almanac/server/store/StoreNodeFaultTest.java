@@ -6,6 +6,7 @@ import static almanac.server.store.StoreCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.http.HttpMethod;
@@ -37,6 +38,24 @@ class StoreNodeFaultTest extends StoreScenario {
         cluster.start(2);
         StoreCluster.await(
                 "it is back", () -> List.of().equals(cluster.node(0).status().get("cut_off_from")));
+    }
+
+    @Test
+    @KnownBug("store-crash-beside-a-lost-store")
+    void nodeComesBackFromAPowerCutBesideALostOne() {
+        start(3, Map.of());
+        putSome("before");
+        cluster.stop(2);
+        cluster.stop(1);
+
+        cluster.start(1);
+        List<String> lost = List.of(cluster.config().nodes().get(2).id());
+        StoreCluster.await(
+                "it has all that it can get",
+                () -> cluster.node(1).isReady()
+                        || lost.equals(cluster.node(1).status().get("waiting_for")));
+
+        assertThat(cluster.node(1).isReady()).isTrue();
     }
 
     @Test
