@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,7 +120,7 @@ class BackupTargetTest {
             assertNextPointRecovers(target, "overwritten");
             bucket.change(object, file -> new FakeBucket.File(file.content(), file.tag(), "GLACIER"));
             assertNextPointRecovers(target, "archived");
-            bucket.change("prod/lock", _ -> new FakeBucket.File("a writer that died"));
+            bucket.change("prod/lock", _ -> new FakeBucket.File(new UUID(0, 0) + " 0"));
             bucket.change(object, _ -> null);
             assertNextPointRecovers(target, "taken over");
 
@@ -129,6 +130,25 @@ class BackupTargetTest {
             assertNextPointRecovers(target, "rotten");
             follower.cancel(true);
             threads.close();
+        }
+    }
+
+    @Test
+    void otherProgramsFilesInATargetAreLeftAlone() throws Exception {
+        Path objects = Files.createDirectories(home.resolve("saved/objects"));
+        List<Path> others = List.of(objects.resolve("invoice.pdf"), objects.resolve("download.partial"));
+        for (Path other : others) {
+            Files.writeString(other, "theirs");
+        }
+        try (Target target = Target.of(home.resolve("saved"))) {
+            Backup.take(cluster.config(), target, OptionalInt.of(1), new Tally());
+        }
+        assertThat(others).allMatch(Files::exists);
+
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            bucket.change("prod/lock", _ -> new FakeBucket.File("theirs"));
+            assertThat(backUp(bucket, "prod", "any")).isFalse();
+            assertThat(bucket.keys("")).containsExactly("prod/lock");
         }
     }
 

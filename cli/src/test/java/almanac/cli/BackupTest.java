@@ -354,6 +354,38 @@ class BackupTest {
                 .contains("jug,12");
     }
 
+    /** The store node has its own copy of the folder, and so of the secret, as on a separate machine. */
+    @Test
+    void recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes() throws Exception {
+        LocalCluster lost = started("lost", "");
+        connect(lost, lost.config().adminToken()).table("acme/prices").replace(Csv.of("sku,price\njug,12\n"));
+        almanac.ok("backup saved --dir lost");
+        lost.killAll();
+        almanac.ok("cluster init --dir new --port " + FreePorts.find() + " 127.0.0.2=pointer,store,commit,build,serve");
+        Path folder = almanac.home().resolve("new");
+        FrozenFormatsTest.copy(folder, almanac.home().resolve("machine"));
+        LocalCluster machine = LocalCluster.open(almanac.home().resolve("machine"));
+        clusters.add(machine);
+        machine.launch("node-1");
+
+        Path node = Files.createDirectory(folder.resolve("node-1"));
+        Path noMap = Files.createSymbolicLink(node.resolve("pointer"), node.resolve("nowhere"));
+        almanac.run("recover saved --dir new").expect(Exit.FAILED);
+        Files.delete(noMap);
+        Path halfRenewed = Files.createDirectory(folder.resolve("cluster.secret.rotating"));
+        almanac.run("recover saved --dir new").expect(Exit.FAILED);
+        assertThat(folder.resolve("cluster.secret"))
+                .content()
+                .doesNotContain(machine.config().secret());
+        Files.delete(halfRenewed);
+
+        assertThat(almanac.ok("recover saved --dir new --json")
+                        .json()
+                        .required("tables")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
     @Test
     void recoveryKeepsTheHoursOfAgreementsAndLeavesOutRetiredSettings() throws Exception {
         LocalCluster lost = started("lost", "--set history_uploads=2");

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,49 @@ class FollowingBackupTest {
                 return Recovery.of(saved).settings().equals(Map.of("on_clash", "refuse"));
             }
         });
+    }
+
+    @Test
+    void followerThatMissesARollbackSavesTheNewForkAndKeepsTheOld(@TempDir Path away) throws Exception {
+        admin.table("acme/later").create("sku", List.of("sku", "price"));
+        LocalCluster cluster = clusters.getFirst();
+        Path disk = cluster.config().folderOf(cluster.config().node("node-1"));
+        cluster.down();
+        FrozenFormatsTest.copy(disk, away.resolve("snapshot"));
+        cluster.up();
+        follow(Map.of(), "saved");
+        putMany("rolled back", 30);
+        awaitBackup();
+        ProcessHandle follower = followers.getLast().process().toHandle();
+        Installation.signal("-STOP", follower);
+        Path lastOfTheFork = newestPoint();
+        cluster.down();
+        Files.move(disk, away.resolve("present"));
+        FrozenFormatsTest.copy(away.resolve("snapshot"), disk);
+        cluster.up();
+        admin.table("acme/small").put("k1", Map.of("price", "after the rollback"));
+        putMany("past the revision that the follower knows", 300);
+
+        Installation.signal("-CONT", follower);
+        // The folder is tidied within these.
+        for (int round = 0; round < 3; round++) {
+            awaitBackup();
+        }
+
+        almanac.ok("backup --verify " + lastOfTheFork);
+        Map<String, List<String>> rows = rows(admin);
+        kill(followers.removeLast());
+        assertRecovers(Map.of(), newestPoint().toString(), rows);
+    }
+
+    private void putMany(String price, int edits) {
+        IntStream.range(0, edits).forEach(_ -> admin.table("acme/later").put("k", Map.of("price", price)));
+    }
+
+    private Path newestPoint() throws IOException {
+        return files().filter(file -> file.toString().matches(".*\\.(step|backup)"))
+                .max(Comparator.comparing(Path::getFileName))
+                .orElseThrow();
     }
 
     @Test

@@ -179,7 +179,8 @@ public final class BackupCommand implements Callable<Integer> {
         }
         if (!backup.foreign().isEmpty()) {
             output.remark(
-                    "Left alone, with any rows that were purged since, as backups that are or may be of other clusters or histories, or that --follow wrote: "
+                    "Left alone, with any rows that were purged since, as backups that are or may be of other clusters or histories, or that "
+                            + (follow ? "were taken without --follow: " : "--follow wrote: ")
                             + backup.foreign().stream()
                                     .map(file -> file.substring(file.lastIndexOf('/') + 1))
                                     .collect(Collectors.joining(", "))

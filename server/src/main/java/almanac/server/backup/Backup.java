@@ -20,7 +20,7 @@ public final class Backup {
     /**
      * @param reusedBytes were in the folder already
      * @param damaged the tables that are left out, since the store has lost files of theirs
-     * @param foreign the backups that {@code keep} passed over, since they are not of this cluster's history, or are chained
+     * @param foreign the backups that {@code keep} passed over, since they are not of this cluster's history, or were taken in the other way
      */
     public record Result(
             String file,
@@ -43,7 +43,7 @@ public final class Backup {
                     List.of());
         }
 
-        private Result beside(List<String> others) {
+        Result beside(List<String> others) {
             return new Result(file, revision, tables, openUploads, copiedBytes, reusedBytes, damaged, others);
         }
     }

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ record BackupFolder(Vault vault) {
     /** The folder itself is the last. */
     static final List<String> FOLDERS = List.of(OBJECTS, Link.STEPS, "");
 
+    private static final Pattern OBJECT = Pattern.compile(OBJECTS + "(base|run)(-[0-9a-f]{16}){2}-[0-9a-f]{8}");
     private static final String RECOVERED = "recovered-at-";
 
     static BackupException damaged(String file) {
@@ -159,9 +161,15 @@ record BackupFolder(Vault vault) {
             }
         }
         deleteNow(List.copyOf(going));
-        deleteNow(vault.list(OBJECTS).stream()
+        deleteNow(objectsBeside(needed));
+    }
+
+    /** The folder may hold other programs' files too, so only names that {@link #objectOf} could give count. */
+    List<String> objectsBeside(Set<String> needed) throws IOException {
+        return vault.list(OBJECTS).stream()
+                .filter(OBJECT.asMatchPredicate())
                 .filter(object -> !needed.contains(object))
-                .toList());
+                .toList();
     }
 
     void deleteNow(List<String> names) throws IOException {

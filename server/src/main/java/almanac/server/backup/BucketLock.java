@@ -66,6 +66,10 @@ final class BucketLock implements Closeable {
 
     void take() throws IOException {
         Optional<Bucket.Text> found = bucket.readText(NAME);
+        if (found.filter(lock -> !lock.text().matches("[0-9a-f-]{36} -?[0-9]+")).isPresent()) {
+            throw new BackupException(
+                    bucket.locate(NAME) + " is another program's file. Give the backups a prefix of their own");
+        }
         for (int second = 0; found.isPresent() && !isOwn(found) && second < STILL_SECONDS; second++) {
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
             if (!bucket.readText(NAME).equals(found)) {

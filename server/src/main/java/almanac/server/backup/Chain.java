@@ -138,8 +138,7 @@ final class Chain {
         if (pending != null) {
             publish(pending);
         }
-        Lineage lineage = now.lineage();
-        if (isBroken || !lineage.line().equals(lineage().line()) || !lineage.includes(lineage())) {
+        if (isBroken || !now.lineage().follows(lineage())) {
             return false;
         }
         Difference pointers = Difference.between(pointersOf(contents), pointersOf(now));

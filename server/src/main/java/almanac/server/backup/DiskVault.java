@@ -22,12 +22,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local or mounted folder. */
 final class DiskVault implements Vault {
-    static final String DRAFT = ".partial";
+    private static final String DRAFT = ".partial";
     private static final String LOCK = "lock";
 
     /** The kernel keeps a lock for as long as this process lives, but only on the file that had the name then. */
@@ -92,7 +93,7 @@ final class DiskVault implements Vault {
             throw e;
         }
         delete(list(BackupFolder.OBJECTS).stream()
-                .filter(name -> name.endsWith(DRAFT))
+                .filter(name -> name.matches(BackupFolder.OBJECTS + "[0-9]+" + Pattern.quote(DRAFT)))
                 .toList());
         return true;
     }

@@ -160,9 +160,15 @@ public final class Follower {
         upkeep.abandon();
         try (CleanerHold hold = new CleanerHold(map)) {
             Contents contents = new Contents(cluster, map.read());
+            List<String> others = Shelf.of(folder).entries().stream()
+                    .filter(entry -> Link.named(entry.file()).isEmpty()
+                            || !contents.lineage().follows(entry.lineage()))
+                    .map(entry -> folder.locate(entry.file()))
+                    .toList();
             Copier.Copied copied = copier.copyAll(contents.all(contents.lineage(), hold));
             Chain begun = new Chain(folder, copier, audit, contents, copied);
-            listener.began(Backup.Result.of(folder.locate(begun.newest().name()), contents, copied, tally));
+            listener.began(Backup.Result.of(folder.locate(begun.newest().name()), contents, copied, tally)
+                    .beside(others));
             return begun;
         }
     }

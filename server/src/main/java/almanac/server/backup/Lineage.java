@@ -67,6 +67,11 @@ public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
         return other.hasOwnerInDoubt() ? spans.contains(end) : spans.stream().anyMatch(span -> span.includes(end));
     }
 
+    /** The same, with no recovery between the two. */
+    boolean follows(Lineage other) {
+        return line.equals(other.line) && includes(other);
+    }
+
     /** The same history, which is known to hold the earlier one's. */
     Lineage after(Lineage earlier) {
         return includes(earlier)

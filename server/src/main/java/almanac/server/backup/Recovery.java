@@ -24,7 +24,6 @@ import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
-import almanac.server.disk.Disk;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
 import almanac.server.node.Preflight;
@@ -33,7 +32,6 @@ import almanac.server.s3.ObjectStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,12 +50,6 @@ import java.util.stream.Collectors;
  */
 public final class Recovery {
     private static final int OBJECTS_AT_ONCE = 8;
-
-    /**
-     * There while the cluster's store holds nothing but part of a recovery, which may be run again. It names the backup's line.
-     * A crash or a copy of the folder may leave it behind, so it excuses only what a recovery writes.
-     */
-    private static final String UNFINISHED = "recovery.unfinished";
 
     public record Result(
             String file, long backupMillis, int tables, long version, long suspendedTokens, boolean hasNewAuthority) {}
@@ -148,7 +140,7 @@ public final class Recovery {
     public static void requireNew(ClusterConfig cluster) throws IOException {
         for (NodeConfig node : cluster.with(Role.POINTER)) {
             if (Files.exists(cluster.folderOf(node).resolve("pointer"))
-                    && (!isUnfinished(cluster) || PointerService.hasRun(cluster, node))) {
+                    && (!Unfinished.of(cluster).exists() || PointerService.hasRun(cluster, node))) {
                 throw inUse(cluster);
             }
         }
@@ -173,6 +165,33 @@ public final class Recovery {
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
+        Unfinished mark = Unfinished.of(cluster);
+        // Once a secret is renewed, the running store nodes no longer answer, and there is nothing left to ask of them.
+        Unfinished.Loaded loaded = mark.loaded().orElse(null);
+        if (loaded == null) {
+            loaded = fill(cluster, leastVersion, tally);
+            mark.note(loaded);
+        } else if (loaded.revision() != header.revision()
+                || !mark.line().equals(header.lineage().line())) {
+            throw new BackupException("a recovery of another backup into " + cluster.folder()
+                    + " has only its last step left. Run that again, or recover into a new folder and an empty store");
+        }
+        // The folder may be the lost cluster's own, emptied of its nodes.
+        cluster.adminTokenFile().renew();
+        cluster.secretFile().renew();
+        boolean hasNewAuthority = PrivateAuthority.renewIfOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
+        mark.end();
+        return new Result(
+                folder.locate(file),
+                header.wallMillis(),
+                header.allTables(),
+                loaded.version(),
+                loaded.suspendedTokens(),
+                hasNewAuthority);
+    }
+
+    /** The store, and then the pointer nodes' folders. */
+    private Unfinished.Loaded fill(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (CompressingStore store = ObjectStores.open(cluster, network);
                 Moment moment = Moment.of(folder, file)) {
@@ -183,43 +202,30 @@ public final class Recovery {
             RecoveredRecords records = new RecoveredRecords(moment.header(), version);
             placeAnew(records, cluster);
             PointerStore.Changes map = records.at(load(moment, store, records, version, tally));
-            // The folder may be the lost cluster's own, emptied of its nodes.
-            cluster.adminTokenFile().renew();
-            cluster.secretFile().renew();
-            boolean hasNewAuthority = PrivateAuthority.renewIfOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
             cluster.with(Role.POINTER).forEach(node -> PointerService.format(cluster, node, map));
-            Files.delete(cluster.folder().resolve(UNFINISHED));
-            // If the mark came back, a second recovery could write over the cluster.
-            Disk.sync(cluster.folder());
-            return new Result(
-                    folder.locate(file),
-                    header.wallMillis(),
-                    header.allTables(),
-                    version,
-                    records.suspendedTokens(),
-                    hasNewAuthority);
+            return new Unfinished.Loaded(header.revision(), version, records.suspendedTokens());
         }
     }
 
     /** Another line's objects may have the names of this one's, and a name that is taken may keep its content. */
     private void begin(ClusterConfig cluster, CompressingStore store, PeerNetwork network) throws IOException {
-        Path mark = cluster.folder().resolve(UNFINISHED);
+        Unfinished mark = Unfinished.of(cluster);
         String line = header.lineage().line();
         if (Preflight.isMarked(store, cluster, network)) {
             throw inUse(cluster);
         }
         if (Preflight.hasObjects(store)) {
-            if (!isUnfinished(cluster)) {
+            if (!mark.exists()) {
                 throw inUse(cluster);
             }
-            String begun = Files.readString(mark);
+            String begun = mark.line();
             if (!begun.isEmpty() && !begun.equals(line)) {
                 throw new BackupException(
                         "the store holds part of a recovery of line " + begun + ", and this backup is of line " + line
                                 + ". Empty the store nodes' folders or the bucket, and run it again");
             }
         }
-        Disk.replace(mark, line, "rw-r--r--");
+        mark.begin(line);
     }
 
     /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */
@@ -306,10 +312,6 @@ public final class Recovery {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static boolean isUnfinished(ClusterConfig cluster) {
-        return Files.exists(cluster.folder().resolve(UNFINISHED));
     }
 
     private static BackupException inUse(ClusterConfig cluster) {

@@ -118,13 +118,13 @@ final class Upkeep {
             purgeDueNanos = hasPurge ? System.nanoTime() + AFTER_A_PURGE.toNanos() : purgeDueNanos;
             tidiedHour = Retention.hourOf(nowMillis);
             long writtenBytes = chain.writtenBytes();
-            String line = chain.lineage().line();
+            Lineage lineage = chain.lineage();
             copier.watchUse();
             running = CompletableFuture.supplyAsync(
                     () -> {
                         try {
                             Full latest = merges ? new Full(newest.asFull(), merge(newest), writtenBytes) : last;
-                            return thin(latest, newest, line, nowMillis);
+                            return thin(latest, newest, lineage, nowMillis);
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }
@@ -150,16 +150,17 @@ final class Upkeep {
     }
 
     /** Finds the files that have had their time, and the objects that no other names. */
-    private Done thin(Full latest, Link newest, String line, long nowMillis) throws IOException {
+    private Done thin(Full latest, Link newest, Lineage lineage, long nowMillis) throws IOException {
         List<String> files = folder.files();
         List<Link> links = BackupFolder.linksAmong(files);
-        Set<String> ownChains = new HashSet<>();
-        Set<String> seen = new HashSet<>();
-        for (Link link : links) {
+        Set<String> ownChains = new HashSet<>(Set.of(newest.chain()));
+        Set<String> seen = new HashSet<>(ownChains);
+        // A chain that ends on another fork has writes that the cluster has lost.
+        for (Link link : links.stream().sorted(Link.ORDER.reversed()).toList()) {
             if (!seen.contains(link.chain())) {
-                lineOf(link).ifPresent(found -> {
+                lineageOf(link).ifPresent(end -> {
                     seen.add(link.chain());
-                    if (found.equals(line)) {
+                    if (lineage.follows(end)) {
                         ownChains.add(link.chain());
                     }
                 });
@@ -183,18 +184,13 @@ final class Upkeep {
                 .filter(file -> !going.contains(file))
                 .gather(mapConcurrent(FILES_AT_ONCE, this::objectsOf))
                 .forEach(needed::addAll);
-        return new Done(
-                latest,
-                List.copyOf(going),
-                folder.vault().list(BackupFolder.OBJECTS).stream()
-                        .filter(object -> !needed.contains(object) && !object.endsWith(DiskVault.DRAFT))
-                        .toList());
+        return new Done(latest, List.copyOf(going), folder.objectsBeside(needed));
     }
 
     /** Empty if the file is damaged or of a later release. Another of its chain may tell. */
-    private Optional<String> lineOf(Link link) throws IOException {
+    private Optional<Lineage> lineageOf(Link link) throws IOException {
         try {
-            return Optional.of(folder.headerOf(link.name()).lineage().line());
+            return Optional.of(folder.headerOf(link.name()).lineage());
         } catch (BackupException | Bucket.Archived _) {
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package almanac.server.node;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -31,6 +32,9 @@ public final class OperatorMap implements AutoCloseable {
             Thread.ofPlatform().name("members").daemon().factory());
     private long revision;
 
+    /** Named only while the feed is read, since a pointer node takes no other call from another era. */
+    private volatile @Nullable Long spokenEra;
+
     /** The whole map at one revision. */
     public record Records(long revision, SortedMap<String, byte[]> values) {
         /** The records of a family, by name. */
@@ -52,7 +56,9 @@ public final class OperatorMap implements AutoCloseable {
     public OperatorMap(ClusterConfig cluster, PeerNetwork network) {
         this.cluster = cluster;
         this.network = network;
-        this.store = new RemotePointerStore(cluster, network);
+        PeerNetwork toPointers = PeerNetwork.forOperator(cluster);
+        toPointers.speakFor(() -> spokenEra);
+        this.store = new RemotePointerStore(cluster, toPointers);
     }
 
     /** Holds all that was committed before this call. A second call fetches only what has changed. */
@@ -75,20 +81,36 @@ public final class OperatorMap implements AutoCloseable {
     }
 
     private void catchUp() {
-        long wanted = Patiently.await(() -> explained(store.barrier()));
+        long wanted = barrier();
         if (wanted < revision) {
             // Every disk of the cluster has been rolled back.
             revision = 0;
+            values.clear();
         }
         while (revision < wanted) {
-            long known = revision;
-            PointerStore.Changes step = Patiently.await(() -> store.changesAfter(known));
+            PointerStore.Changes step = Patiently.await(this::nextChanges);
             if (step.complete()) {
                 values.clear();
             }
             step.changes().forEach(change -> values.compute(change.key(), (_, _) -> change.value()));
             revision = step.revision();
+            if (step.complete() && revision < wanted) {
+                wanted = barrier();
+            }
         }
+    }
+
+    private long barrier() {
+        return Patiently.await(() -> explained(store.barrier()));
+    }
+
+    /** Another era may have come to the same revisions by other changes, so a call that names this one then gets the whole map. */
+    private CompletableFuture<PointerStore.Changes> nextChanges() {
+        byte[] identity = values.get(Identity.FAMILY.key(""));
+        spokenEra = identity == null
+                ? null
+                : Identity.eraOf(Identity.FAMILY.decoder().apply(identity));
+        return store.changesAfter(revision).whenComplete((_, _) -> spokenEra = null);
     }
 
     /** Writes a record whatever it was, or with null deletes it. */

@@ -1,0 +1,28 @@
+# A recovery that failed at its end couldn't be run again
+
+Names: r1-ops-3
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model. Another model fixed it.
+
+## How it showed
+
+On separate machines, `recover` failed while it wrote the pointer nodes' folders. The next run was refused by the store nodes, for having another secret.
+
+## Cause
+
+The secrets were renewed before that step, and the running store nodes had the old ones.
+
+## Fix
+
+They are renewed last. Before that, `recovery.unfinished` notes that all else is done, and a rerun that finds the note doesn't call the store.
+
+## Cost
+
+That file has three more lines. An older one is still read.
+
+## Test
+
+`BackupTest.recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes`.
