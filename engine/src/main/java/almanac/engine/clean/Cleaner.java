@@ -18,6 +18,7 @@ import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
+import almanac.engine.storage.Deed;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
 import almanac.engine.storage.ShareList;
@@ -65,20 +66,23 @@ public final class Cleaner {
     private static final int WINDOWED_BYTES = 512;
 
     private static final int LEAST_WINDOW = 64;
+
     private static final String RUNS = ObjectNames.prefix(Address.Kind.RUN);
     private static final String BASES = ObjectNames.prefix(Address.Kind.BASE);
     private static final String PARTS = ObjectNames.prefix(Address.Kind.PART);
-    private static final List<String> WINDOWED = List.of(RUNS, Remnant.PREFIX, BASES, PARTS);
+    private static final List<String> WINDOWED = List.of(RUNS, Remnant.PREFIX, BASES, Deed.PREFIX, PARTS);
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
-    /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due. */
+    /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due.
+     * No present version needs the unnamed owners. */
     private record Look(
             Map<Long, List<Listed>> packs,
             boolean hasAllPacks,
             Map<Long, List<Listed>> segments,
             Horizon horizon,
             Set<Long> open,
+            Set<Long> unnamed,
             List<Versioned<Pointer>> pointers,
             List<Versioned<Erasure>> erasures,
             boolean onHold) {}
@@ -89,6 +93,7 @@ public final class Cleaner {
     private final Folder folder;
     private final Thinning thinning;
     private final Eraser eraser;
+    private final Obstacles obstacles;
     private final Suspects suspects = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
@@ -104,8 +109,9 @@ public final class Cleaner {
         this.strays = new Strays(node, writes);
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
-        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
         this.absences = new Absences(node);
+        this.obstacles = new Obstacles(node);
+        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace(), obstacles);
         this.marks = new Marks(node);
     }
 
@@ -207,6 +213,8 @@ public final class Cleaner {
         if (window.endsPass()) {
             absences.notePass(!onHold && erasures.stream().anyMatch(erasure -> Eraser.hasExpired(erasure, horizon)));
         }
+        Deeds deeds = new Deeds(node, window.of(Deed.PREFIX));
+        Predicate<String> mayHaveSparedFiles = deeds.narrow(spared, open, bases, live);
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
@@ -215,6 +223,7 @@ public final class Cleaner {
         boolean isClean = false;
         if (!onHold) {
             boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
+            troubles.attempt("note whose the data files are", () -> deeds.match(bases.keySet(), open, marks));
             troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
             troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
             LongPredicate needed =
@@ -228,6 +237,7 @@ public final class Cleaner {
                 .filter(erasure -> erasure.generation() <= listedAfter)
                 .toList();
         Predicate<Versioned<Erasure>> wasNotSpared = erasure -> !claimed.contains(erasure.name())
+                && !mayHaveSparedFiles.test(erasure.name())
                 && erasure.get().formerOwners().stream()
                         .filter(spared::contains)
                         .flatMap(owner -> bases.getOrDefault(owner, List.of()).stream())
@@ -243,6 +253,7 @@ public final class Cleaner {
                 segments,
                 horizon,
                 open,
+                unnamed,
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
@@ -272,7 +283,8 @@ public final class Cleaner {
         strays.forget(look.pointers().stream()
                 .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
-        relocate(look.horizon().relocation().expiredBefore());
+        long claimsBefore = look.horizon().relocation().expiredBefore();
+        relocate(node.compute(() -> marks.needing(claimsBefore)), claimsBefore);
     }
 
     private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
@@ -298,6 +310,9 @@ public final class Cleaner {
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         if (absences.areOver()) {
             eraser.forget(erasures, look.horizon());
+        }
+        for (long claim : obstacles.giveUpOverdue(look.unnamed())) {
+            relocate(node.compute(() -> marks.naming(claim)), claim + 1);
         }
     }
 
@@ -380,8 +395,7 @@ public final class Cleaner {
     }
 
     /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
-    private void relocate(long claimsBefore) {
-        List<TableName> tables = node.compute(() -> marks.needing(claimsBefore));
+    private void relocate(List<TableName> tables, long claimsBefore) {
         long deadline = node.nowMillis() + node.settings().cleaningMillis();
         Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
             if (node.nowMillis() < deadline) {

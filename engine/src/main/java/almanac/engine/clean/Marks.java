@@ -32,9 +32,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
@@ -65,6 +70,13 @@ final class Marks {
             long copyBytes,
             long committed,
             long newestOutcome) {
+        boolean names(long owner) {
+            return LongStream.of(owners).anyMatch(own -> own == owner)
+                    || kept.stream()
+                            .anyMatch(
+                                    each -> each.reach() != null && each.reach().names(owner));
+        }
+
         boolean isWhole() {
             return kept.stream().allMatch(each -> each.reach() != null);
         }
@@ -79,13 +91,20 @@ final class Marks {
      * @param pastBases the owners of earlier bases, which keep all their data files
      * @param ofOneTable the owners that are known to serve just one of the tables that could be read
      * @param unreadable the snapshots whose reach is unknown, each with the generation of its pointer
+     * @param unreadTables those whose present snapshots are among them
      */
     record Live(
             Set<Long> owners,
             Set<Address.Stored> dataFiles,
             Set<Long> pastBases,
             Set<Long> ofOneTable,
-            Map<FileRef, Long> unreadable) {
+            Map<FileRef, Long> unreadable,
+            Set<String> unreadTables) {
+        /** Whether a snapshot that can't be read may be one of that table. */
+        boolean mayHideFilesOf(String table) {
+            return unreadTables.contains(table) || unreadable.containsValue(PIN);
+        }
+
         boolean keepsDataFile(String name) {
             long owner = ObjectNames.owner(name);
             return pastBases.contains(owner)
@@ -115,6 +134,7 @@ final class Marks {
                 .distinct()
                 .toList();
         Map<FileRef, Long> unreadable = new HashMap<>();
+        Set<String> unreadTables = new HashSet<>();
         Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = pointers.get(index);
             if (pointer.value() == null) {
@@ -131,6 +151,7 @@ final class Marks {
                             () -> tables.put(pointer.name(), reach(snapshot, table -> kept(table, known, horizon))))) {
                 tables.remove(pointer.name());
                 unreadable.put(snapshot, pointer.generation());
+                unreadTables.add(pointer.name());
             } else if (requireNonNull(tables.get(pointer.name())).isWhole() && !mayBecomeVacant(pointer.get())) {
                 due.settle(pointer.name());
             }
@@ -148,7 +169,7 @@ final class Marks {
             }
         }
         pinned.addAll(bases.values());
-        return node.compute(() -> live(tables.values(), pinned, unreadable, horizon));
+        return node.compute(() -> live(tables.values(), pinned, unreadable, unreadTables, horizon));
     }
 
     private void addPinned(FileRef pin, List<Reach> reaches) {
@@ -173,8 +194,13 @@ final class Marks {
     }
 
     private static Live live(
-            Collection<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, Horizon horizon) {
-        Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
+            Collection<Reach> current,
+            List<Reach> pinned,
+            Map<FileRef, Long> unreadable,
+            Set<String> unreadTables,
+            Horizon horizon) {
+        Live live =
+                new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable, unreadTables);
         current.forEach(reach -> add(reach, horizon, live));
         if (!unreadable.isEmpty()) {
             live.owners().stream().filter(Ids::isRandom).forEach(live.ofOneTable()::add);
@@ -204,6 +230,17 @@ final class Marks {
                 .filter(base -> base.endRevision() >= horizon.history().expiredBefore()
                         || keptEnds.contains(base.endRevision()))
                 .forEach(base -> live.pastBases().addAll(base.owners()));
+    }
+
+    /** The tables whose present or earlier files those owners have, as far as the last look knows. Any thread. */
+    SortedMap<Long, String> tablesOf(Set<Long> owners) {
+        SortedMap<Long, String> found = new TreeMap<>();
+        tables.forEach((table, reach) -> Stream.concat(
+                        reach.dataFiles().stream().map(Address.Stored::owner),
+                        reach.past().stream().flatMap(base -> base.owners().stream()))
+                .filter(owners::contains)
+                .forEach(owner -> found.put(owner, table)));
+        return found;
     }
 
     /** Whether the last look could read the table. */
@@ -236,8 +273,17 @@ final class Marks {
 
     /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
     List<TableName> needing(long claimsBefore) {
+        return oldestFirst(reach -> reach.oldestClaim() < claimsBefore);
+    }
+
+    /** The tables that need the packs of that claim. */
+    List<TableName> naming(long claim) {
+        return oldestFirst(reach -> reach.names(claim));
+    }
+
+    private List<TableName> oldestFirst(Predicate<Reach> test) {
         return tables.entrySet().stream()
-                .filter(table -> table.getValue().oldestClaim() < claimsBefore)
+                .filter(table -> test.test(table.getValue()))
                 .sorted(Comparator.comparingLong((Map.Entry<String, Reach> table) ->
                                 table.getValue().oldestClaim())
                         .thenComparing(Map.Entry::getKey))

@@ -270,17 +270,22 @@ final class TableWriter {
                 && !node.damage().hasHead(name)) {
             salvage(first, node.damage().survey(name));
         }
-        try {
-            commit(batch);
-        } catch (RuntimeException e) {
-            if (!Damage.isLoss(e) || !salvage(first, node.damage().survey(name))) {
-                throw e;
-            }
-            node.damage().explaining(name, () -> {
+        // Where the snapshot is left only in memory, it shows what else is lost once the first salvage has saved it
+        // again.
+        for (int salvages = 0; salvages < 2; salvages++) {
+            try {
                 commit(batch);
-                return true;
-            });
+                return;
+            } catch (RuntimeException e) {
+                if (!Damage.isLoss(e) || !salvage(first, node.damage().survey(name))) {
+                    throw e;
+                }
+            }
         }
+        node.damage().explaining(name, () -> {
+            commit(batch);
+            return true;
+        });
     }
 
     /** Returns whether there was a loss. Throws unless the write may go on over it. */

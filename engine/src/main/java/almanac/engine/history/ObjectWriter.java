@@ -4,8 +4,10 @@ import almanac.engine.catalog.Ids;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.Deed;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
@@ -17,6 +19,7 @@ public final class ObjectWriter {
     private final Node node;
     private final long owner;
     private @Nullable Label unsavedLabel;
+    private @Nullable Deed unsavedDeed;
     private long sequence;
     private boolean freesRoom;
 
@@ -37,6 +40,12 @@ public final class ObjectWriter {
     /** A writer of runs needs one. */
     public ObjectWriter labelled(Label label) {
         unsavedLabel = label;
+        return of(label.table());
+    }
+
+    /** A writer of data files needs this, or a label. */
+    public ObjectWriter of(TableName table) {
+        unsavedDeed = new Deed(table);
         return this;
     }
 
@@ -60,6 +69,10 @@ public final class ObjectWriter {
         if (kind == Address.Kind.RUN && unsavedLabel != null) {
             put(kind, Label.nameOf(owner), Cbor.encode(unsavedLabel));
             unsavedLabel = null;
+        }
+        if (kind == Address.Kind.BASE && unsavedDeed != null) {
+            put(kind, Deed.nameOf(owner), Cbor.encode(unsavedDeed));
+            unsavedDeed = null;
         }
         put(kind, ObjectNames.of(address), inline.inlineBytes());
         return inline.at(address);

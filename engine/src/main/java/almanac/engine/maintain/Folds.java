@@ -92,7 +92,7 @@ public final class Folds {
     public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean isPurge) {
         Settings.Sizes sizes = node.sizes();
         long seed = table.snapshot().seed();
-        ObjectWriter objects = new ObjectWriter(node, claim.id(), 0);
+        ObjectWriter objects = new ObjectWriter(node, claim.id(), 0).of(name);
         if (isPurge) {
             objects.freeingRoom();
         }

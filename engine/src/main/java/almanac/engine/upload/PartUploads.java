@@ -214,7 +214,7 @@ public final class PartUploads {
         Upload upload = record.get();
         Table current = checkedTable(record);
         log.checkRoom(table);
-        ObjectWriter objects = ObjectWriter.atRandom(node, id);
+        ObjectWriter objects = ObjectWriter.atRandom(node, id).of(table);
         Arrivals arrivals = log.arrivals(record);
         arrivals.noteSaved(node, id);
         arrivals.staging.expect(uploadBytes);

@@ -14,6 +14,7 @@ import almanac.engine.core.Settings;
 import almanac.engine.lookup.Answer;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Upload;
+import almanac.engine.storage.Deed;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Keys;
@@ -181,6 +182,9 @@ final class Aftermath {
                     .forEach(file -> {
                         if (file.address() instanceof Address.Stored stored) {
                             needed.add(ObjectNames.prefix(stored.kind()) + stored.owner());
+                            if (stored.kind() == Address.Kind.BASE) {
+                                needed.add(Deed.PREFIX + stored.owner());
+                            }
                         }
                     });
         }

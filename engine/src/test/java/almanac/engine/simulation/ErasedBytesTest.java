@@ -12,16 +12,21 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Encoding;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
+import almanac.engine.port.Body;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Edit;
+import almanac.engine.storage.Deed;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Cells;
 import almanac.format.rule.PurgedNotes;
+import almanac.reference.KnownBug;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +157,63 @@ class ErasedBytesTest {
             awaitDone(scene);
             assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(purged);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void filesOfAFailedUploadAreErasedThoughAnotherTableCannotBeRead(boolean isOfAnEarlierRelease) {
+        Scene.largeForADay(scene -> {
+            List<String> failed = failUploadBesideAnUnreadableTable(scene, isOfAnEarlierRelease, () -> {});
+            awaitDone(scene);
+
+            assertThat(scene.cluster.objects.names("base/")).isNotEmpty().doesNotContainAnyElementsOf(failed);
+        });
+    }
+
+    @Test
+    void erasureDoesNotEndBesideSparedFilesThatMayBeItsTables() {
+        Scene.largeForADay(scene -> {
+            List<String> failed = failUploadBesideAnUnreadableTable(
+                    scene,
+                    false,
+                    () -> scene.cluster.objects.names(Deed.PREFIX).forEach(scene.cluster.objects::condemn));
+            scene.outside.sleep(MINUTES);
+            assertThat(scene.cluster.objects.names("base/")).containsAll(failed);
+            assertThat(isDone(scene, TABLE)).isFalse();
+
+            scene.call(engine -> engine.tables().drop(OTHER, new Caller("", "abandon").abandoningHistory(true)));
+            awaitDone(scene);
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(failed);
+        });
+    }
+
+    /** Purges the table, and returns the data files of its upload that was aborted. */
+    private static List<String> failUploadBesideAnUnreadableTable(
+            Scene scene, boolean isOfAnEarlierRelease, Runnable beforeTheAbort) {
+        scene.auditor.stop();
+        scene.replace("", file(20, "1"));
+        scene.send(scene.upload(OTHER, "", file(20, "1")));
+        if (isOfAnEarlierRelease) {
+            scene.cluster.objects.names(Deed.PREFIX).forEach(scene.cluster.objects::loseObject);
+            scene.outside.sleep(MINUTES / 5);
+        }
+        List<String> committed = scene.cluster.objects.names("base/");
+        Ask ask = scene.upload(TABLE, "", file(20, "secret"));
+        long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                .upload();
+        Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        scene.call(
+                engine -> engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, part, Encoding.PLAIN));
+        List<String> failed = new ArrayList<>(scene.cluster.objects.names("base/"));
+        failed.removeAll(committed);
+        assertThat(failed).isNotEmpty();
+        scene.cluster.objects.lose(
+                scene.cluster.pointers.get(Pointer.FAMILY, OTHER.toString()).snapshot());
+        restartAll(scene);
+        beforeTheAbort.run();
+        scene.call(engine -> engine.builder().parts().abort(TABLE, new Caller("", "abort"), id));
+        purge(scene, "purge");
+        return failed;
     }
 
     /** With later uploads, only the export's pin still names its file. */
@@ -624,14 +686,7 @@ class ErasedBytesTest {
             scene.auditor.stop();
             scene.replace("", "id,a", "k,secret");
             long claim = claimOf(scene, TABLE);
-            TableName neighbour = IntStream.range(0, 20)
-                    .mapToObj(index -> new TableName("other", "t" + index))
-                    .filter(table -> {
-                        scene.send(scene.upload(table, "", "id,a", "k,1"));
-                        return claimOf(scene, table) == claim;
-                    })
-                    .findFirst()
-                    .orElseThrow();
+            TableName neighbour = neighbourIn(scene, claim);
             awaitSegment(scene);
             scene.drop();
             scene.call(engine -> engine.tables().drop(neighbour, new Caller("", "drop")));
@@ -651,6 +706,81 @@ class ErasedBytesTest {
             assertThat(scene.cluster.objects.names(segment)).isEmpty();
             assertThat(holding(scene, "secret")).isEmpty();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt(boolean ownersAreKnown) {
+        Scene.small(scene -> {
+            TableName neighbour = purgeBesideANeighbourInADamagedSegment(scene, ownersAreKnown);
+            scene.outside.sleep(5 * MINUTES);
+            assertThat(isDone(scene, TABLE)).isFalse();
+            assertThat(holding(scene, "secret")).as("the neighbour's only copy").isNotEmpty();
+
+            scene.call(engine -> engine.tables().drop(neighbour, new Caller("", "abandon").abandoningHistory(true)));
+            awaitDone(scene);
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    @Test
+    @KnownBug("damaged-pack-holds-up-erasures")
+    void purgedRowsLeaveADamagedSegmentThatAnotherTableStillNeeds() {
+        Scene.small(scene -> {
+            purgeBesideANeighbourInADamagedSegment(scene, true);
+            scene.outside.sleep(6 * MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    @Test
+    void historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            for (int night = 0; night < 5; night++) {
+                scene.send(scene.upload(OTHER, "", "id,a", "k," + night));
+                scene.outside.sleep(MINUTES / 5);
+            }
+            scene.drop();
+            purge(scene, "purge");
+            List<String> segments = scene.cluster.objects.names(ObjectNames.SEGMENTS);
+            scene.cluster.objects.names("").stream()
+                    .filter(name -> !name.startsWith(ObjectNames.PACKS))
+                    .forEach(scene.cluster.objects::condemn);
+            scene.outside.sleep(5 * MINUTES);
+
+            assertThat(scene.cluster.objects.names(ObjectNames.SEGMENTS)).containsAll(segments);
+        });
+    }
+
+    /** Returns the neighbour, whose present version is in that segment. */
+    private static TableName purgeBesideANeighbourInADamagedSegment(Scene scene, boolean ownersAreKnown) {
+        scene.auditor.stop();
+        scene.replace("", "id,a", "k,secret");
+        long claim = claimOf(scene, TABLE);
+        TableName neighbour = neighbourIn(scene, claim);
+        awaitSegment(scene);
+        scene.outside.sleep(MINUTES / 5);
+        scene.drop();
+        purge(scene, "purge");
+        scene.cluster.objects.condemn(ObjectNames.segment(claim));
+        if (!ownersAreKnown) {
+            scene.cluster.objects.loseObject(ShareList.nameOf(claim));
+        }
+        return neighbour;
+    }
+
+    private static TableName neighbourIn(Scene scene, long claim) {
+        return IntStream.range(0, 20)
+                .mapToObj(index -> new TableName("other", "t" + index))
+                .filter(table -> {
+                    scene.send(scene.upload(table, "", "id,a", "k,1"));
+                    return claimOf(scene, table) == claim;
+                })
+                .findFirst()
+                .orElseThrow();
     }
 
     private static long claimOf(Scene scene, TableName table) {
