@@ -1,7 +1,7 @@
 # A pack with no sound replica keeps erasures pending
 
 Names: damaged-pack-holds-up-erasures, full-4, damaged-pack-without-a-label
-State: fixed
+State: open
 
 ## Who found it
 
@@ -23,12 +23,19 @@ That segment gets a name that no other put has. Under the usual one, it could ta
 
 A fourth model made the owners known without the object. When a claim ends, its committer saves a copy of all its shares' trailers, `ShareList`. A pack or segment that can't be rewritten now holds up only the erasures that have a share in it, and is deleted once all its shares are purged.
 
-An erasure whose rows do lie in the damaged object, beside another table's, stays pending, which is true. So does every later one if the claim has no list: it is an earlier release's, its committer stopped before the claim ended, or the store was full.
+A fifth model had the cleaner give such an object up. Once it has held up an erasure for half an hour, and none of it can be read, tables are moved out of its claim, and it is deleted. That costs other tables the earlier versions in it.
+It is not done while more than three claims are damaged, which points to a disk that may come back.
+
+## What is open
+
+While another table's present version needs the object, it stays with its purged bytes, and the erasure stays pending, which is true. If the claim has no list, so does every later erasure: the claim is an earlier release's, its committer stopped before it ended, or the store was full.
+That table is damaged, and the wait ends when it is mended, dropped or overwritten. To delete the object sooner would end the only hope for saved rows. Two cures were thought through and not built. Store nodes could zero ranges of a replica that they hold for corrupt.
+And each pack could have its list put beside it before its swap, which doubles the puts of every round of edits.
 
 | Way | Why not |
 |---|---|
 | Count the erasure as done | A wrong answer |
-| Delete the object once no current snapshot names it | Other tables' histories may have sound files in it, and a read error may still pass |
+| Delete the object at once | Other tables' histories may have sound files in it, and a read error may still pass |
 | Save its sound blocks, and delete it | A share's owner is in its trailer, and trailers are found from the end. Behind a bad block they can only be guessed among users' bytes, and one that is lost leaves a share that can be neither kept nor zeroed |
 | Read only the trailers, by small ranges | It would pass the test, whose damage is one byte. A real bad block nearly always holds a trailer |
 | Let the cleaner write the list as it joins the packs | It can't read a pack that is damaged by then, and a late put would outdate the list |
@@ -42,4 +49,4 @@ One more object for each claim, of about 15 bytes for each commit, and one more 
 `TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged`, and in `ErasedBytesTest`, `soundPacksAreErasedBesideOneThatCannotBeRead` and `damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged`. All fail without the fix.
 
 On a cluster with one store node, a byte of one tenant's segment was changed. Another tenant's erasure then ended in 114 s, and the first one's in 120 s after its deletion.
-The case without a list of tables is an expected failure in `TrueStatusTest`.
+`damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt` shows the giving up, and `historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore` its limit. The two open cases are expected failures in `ErasedBytesTest` and `TrueStatusTest`.

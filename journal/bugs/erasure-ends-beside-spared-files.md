@@ -1,6 +1,6 @@
 # An erasure ended while the cleaner spared purged files
 
-Names: erase-spared
+Names: erase-spared, erasure-ends-beside-spared-files
 State: fixed
 
 ## Who found it
@@ -24,11 +24,14 @@ A round counted as clean if no deletion had failed, whatever it had spared. A cl
 The claims of pins, merges, folds and purges name their table and its pointer's generation. The cleaner closes those from before a pending erasure, which is safe at any time, and a window doesn't count for the erasure while one is open.
 Nor does it count if a data file of the table's former owners was spared on suspicion.
 
-Not covered: while a snapshot can't be read, data files that no table named at the purge, such as a failed upload's, are spared and don't keep the erasure pending. Nothing says whose they are.
+That left the data files that no table named at the purge, such as a failed upload's. They were spared beside any unreadable snapshot, and nothing said whose they were. A later model gave every owner of data files a `Deed`, a small object that names its table.
+A file whose deed names a table that can be read is no longer spared. One that stays in doubt keeps its table's erasure pending, or without a deed every erasure. The cleaner writes the deeds of earlier releases' files while it can read their tables.
 
 ## Cost
 
 - A claim's record has a new field, `source`. Older records lack it, and are closed as strays after an upgrade. No backup holds claims, and the format's number had already risen for this release.
+- One more small put for each part, fold and purge that writes data files, one more object for each owner, and one more listing in each window.
+- A table that was unreadable before the upgrade, and has data files, keeps all erasures pending until it is mended, dropped or overwritten.
 - An export that began before a purge is now cut off whenever it still needs a purged file, as the docs allow.
 - If a table can't be read just after its purge, the erasure stays pending until it is mended, dropped or overwritten, even if the purge kept the file.
 
@@ -36,6 +39,8 @@ Not covered: while a snapshot can't be read, data files that no table named at t
 
 In `ErasedBytesTest`, `stalledExportKeepsNoPurgedFile` and `erasureDoesNotEndWhileItsFilesAreSparedForItsUnreadableTable` failed before the fix. `slowMergeKeepsNoPurgedRun` opens the claim itself, and failed when claims named no table.
 `exportsOfAnotherTableAndFromAfterThePurgeKeepTheirPins` guards the others.
+
+`filesOfAFailedUploadAreErasedThoughAnotherTableCannotBeRead` and `erasureDoesNotEndBesideSparedFilesThatMayBeItsTables` show the deeds.
 
 `fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` waited for the erasure's end before it looked. It now waits for 20 rounds, looks, and has the erasure end after a drop.
 
