@@ -1,6 +1,5 @@
 package almanac.engine.clean;
 
-import java.util.function.Predicate;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The {@link Deed}s of a {@link Window}'s owners. */
 record Deeds(Node node, Map<Long, List<Listed>> listed) {
