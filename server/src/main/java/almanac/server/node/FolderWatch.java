@@ -36,6 +36,9 @@ final class FolderWatch implements AutoCloseable {
     /** A disk that takes longer over one probe hangs. */
     private static final long HUNG_MILLIS = 15_000;
 
+    /** Longer than a put or a swap is waited for. */
+    private static final long STALLED_MILLIS = 5000;
+
     /** @param durable whether it holds saved writes, so that its role needs syncs to work too */
     record Folder(Path path, boolean durable, Consumer<IOException> onFailure) {}
 
@@ -65,11 +68,20 @@ final class FolderWatch implements AutoCloseable {
 
     /** Whether a folder with saved writes fails or hangs. The node then counts as lost, although it answers. Any thread. */
     boolean hasLostDisk() {
+        return failsOrWaits(HUNG_MILLIS);
+    }
+
+    /** The same, or it has yet to be seen whether the disk is only slow. No write gets through in time either way. */
+    boolean isStalled() {
+        return failsOrWaits(STALLED_MILLIS);
+    }
+
+    private boolean failsOrWaits(long millis) {
         Probe probe = underWay;
         return durableFailures == FAILURES_TO_BREAK
                 || (probe != null
                         && probe.folder().durable()
-                        && clockMillis.getAsLong() - probe.begunMillis() > HUNG_MILLIS);
+                        && clockMillis.getAsLong() - probe.begunMillis() > millis);
     }
 
     private void round() {

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** What one node says of itself, and what any node gathers from them all. */
 final class NodeStatus {
     static final String SLOW = "slow";
+    static final String DISK_STALLED = "disk_stalled";
 
     private static final long ASK_MILLIS = 1000;
     private static final long EXPOSURE_MILLIS = 10_000;
@@ -160,6 +161,7 @@ final class NodeStatus {
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put(SLOW, engine.node().members().isSlow(self.id()));
+        details.put(DISK_STALLED, folders.isStalled());
         details.put("config", config());
         if (certificates != null) {
             details.put("tls", certificates.status(Instant.now()));

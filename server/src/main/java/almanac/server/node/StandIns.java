@@ -102,7 +102,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         };
     }
 
-    private Set<String> those(Predicate<Report> test) {
+    Set<String> those(Predicate<Report> test) {
         return reports.entrySet().stream()
                 .filter(entry -> test.test(entry.getValue()))
                 .map(Map.Entry::getKey)

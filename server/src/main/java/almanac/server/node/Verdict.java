@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The cluster in a word, and why: {@code down} if edits or lookups can't be served, {@code degraded} if they can but
@@ -33,14 +34,21 @@ record Verdict(StandIns nodes, List<Wait> waits) {
     private List<String> outages() {
         ClusterConfig cluster = nodes.cluster();
         List<String> outages = new ArrayList<>();
-        if (nodes.reports().values().stream()
-                .noneMatch(report -> "leader".equals(StandIns.detail(report, "pointer", "role")))) {
+        List<Report> leaders = nodes.reports().values().stream()
+                .filter(report -> "leader".equals(StandIns.detail(report, "pointer", "role")))
+                .toList();
+        if (leaders.isEmpty()) {
             outages.add("The pointer service has no leader, so nothing can be written.");
+        } else if (leaders.stream().allMatch(this::lacksDisks)) {
+            outages.add("Too few pointer nodes have a disk that works, so nothing can be written.");
         }
-        if (!ObjectStores.usesS3(cluster)
-                && !StoreNodes.haveMajorities(
-                        nodes.reports().keySet(), cluster.stores().list())) {
-            outages.add("Too few store nodes are up, so writes fail.");
+        if (!ObjectStores.usesS3(cluster)) {
+            List<String> list = cluster.stores().list();
+            if (!StoreNodes.haveMajorities(nodes.reports().keySet(), list)) {
+                outages.add("Too few store nodes are up, so writes fail.");
+            } else if (!StoreNodes.haveMajorities(nodes.those(Verdict::savesEdits), list)) {
+                outages.add("Too few store nodes have a disk that works and has room, so writes fail.");
+            }
         }
         for (Role role : List.of(Role.COMMIT, Role.SERVE)) {
             if (cluster.with(role).stream().map(NodeConfig::id).noneMatch(nodes.ready()::contains)) {
@@ -48,6 +56,23 @@ record Verdict(StandIns nodes, List<Wait> waits) {
             }
         }
         return outages;
+    }
+
+    /** A voter whose disk hangs still answers heartbeats, so its leader stays and commits nothing. */
+    private boolean lacksDisks(Report leader) {
+        Set<String> stalled = nodes.those(Verdict::isStalled);
+        Set<String> sound = nodes.those(report -> !isStalled(report));
+        return StandIns.detail(leader, "pointer", "voters") instanceof List<?> voters
+                && stalled.stream().anyMatch(voters::contains)
+                && sound.stream().filter(voters::contains).count() <= voters.size() / 2;
+    }
+
+    private static boolean savesEdits(Report report) {
+        return !isStalled(report) && !Boolean.FALSE.equals(StandIns.detail(report, "store", "takes_edits"));
+    }
+
+    private static boolean isStalled(Report report) {
+        return Boolean.TRUE.equals(report.details().get(NodeStatus.DISK_STALLED));
     }
 
     private Optional<String> flawOf(NodeConfig node) {
@@ -59,6 +84,9 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         }
         if (StandIns.detail(report, "identity", "refusal") instanceof String refusal) {
             return Optional.of(node.id() + " refuses to work. " + refusal + ".");
+        }
+        if (isStalled(report)) {
+            return Optional.of("The disk of " + node.id() + " fails or hangs.");
         }
         if (!report.ready()) {
             return Optional.of(node.id() + " is not ready.");

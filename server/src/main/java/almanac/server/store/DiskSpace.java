@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
  */
 final class DiskSpace {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
+    private static final int SMALL_PACK_BYTES = 4096;
 
     private final IntSupplier objects;
     private final long mostObjects;
@@ -79,6 +80,11 @@ final class DiskSpace {
 
     void settle(long bytes) {
         settledBytes.addAndGet(bytes);
+    }
+
+    boolean hasRoomForEdits() {
+        return freeBytes() >= reserveBytes * Purpose.PROMPT_PUT.sixtyFourthsLeft / 64 + SMALL_PACK_BYTES
+                && objects.getAsInt() < mostObjects;
     }
 
     boolean hasRoomForUploads() {

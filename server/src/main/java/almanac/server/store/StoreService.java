@@ -252,6 +252,9 @@ public final class StoreService implements AutoCloseable {
         status.put("ready", isReady());
         status.put("free_bytes", objects.space().freeBytes());
         status.put("has_room", objects.space().hasRoomForUploads());
+        status.put(
+                "takes_edits",
+                recovered && !inDoubt.getAsBoolean() && objects.space().hasRoomForEdits());
         status.put("objects", (long) objects.catalog().objects());
         status.put("files", objects.files());
         status.put("bytes", objects.bytes());

@@ -44,6 +44,27 @@ class VerdictTest {
                                 "c is down."));
     }
 
+    @Test
+    void clusterIsDownOnceMostDisksStallThoughTheirNodesAnswer() {
+        Report stalled = with(NodeStatus.DISK_STALLED, true);
+        assertThat(verdict(Map.of("a", LEADER, "b", FOLLOWER, "c", stalled)))
+                .containsExactly("degraded", List.of("The disk of c fails or hangs."));
+        assertThat(verdict(Map.of("a", LEADER, "b", stalled, "c", stalled)).toString())
+                .startsWith("[down")
+                .contains("Too few pointer nodes have a disk", "Too few store nodes have a disk");
+    }
+
+    @Test
+    void clusterIsDownOnceMostStoresHaveNoRoomForEdits() {
+        Report full = with("store", Map.of("takes_edits", false, "has_room", false));
+        assertThat(verdict(Map.of("a", LEADER, "b", FOLLOWER, "c", full))).startsWith("degraded");
+        assertThat(verdict(Map.of("a", LEADER, "b", full, "c", full))).startsWith("down");
+    }
+
+    private static Report with(String field, Object value) {
+        return new Report(true, false, 0, 1, List.of(), Map.of(field, value));
+    }
+
     private static Collection<Object> verdict(Map<String, Report> reports, Wait... waits) {
         List<NodeConfig> nodes = Stream.of("a", "b", "c")
                 .map(id ->
@@ -55,6 +76,12 @@ class VerdictTest {
     }
 
     private static Report report(boolean ready, String role) {
-        return new Report(ready, false, 0, 1, List.of(), Map.of("pointer", Map.of("role", role)));
+        return new Report(
+                ready,
+                false,
+                0,
+                1,
+                List.of(),
+                Map.of("pointer", Map.of("role", role, "voters", List.of("a", "b", "c"))));
     }
 }
