@@ -51,6 +51,7 @@ class FrozenFormatsTest {
             "line",
             "kept_versions",
             "undoable",
+            "bytes",
             "version",
             "oldest_version",
             "oldest_version_after_upload",
