@@ -124,7 +124,7 @@ final class Audit {
         double pace = Math.max(LEAST_BYTES_PER_SECOND, (double) allBytes / REREAD_WITHIN.toSeconds());
         long nowNanos = System.nanoTime();
         // An outage earns no burst, which would hold the steps up.
-        creditBytes = Math.min(allBytes, creditBytes + pace * Math.min(60, (nowNanos - rereadAtNanos) / 1e9));
+        creditBytes = Math.min((double) allBytes, creditBytes + pace * Math.min(60, (nowNanos - rereadAtNanos) / 1e9));
         rereadAtNanos = nowNanos;
         Map<Needed, Long> ages = new HashMap<>();
         for (Needed file : needed) {

@@ -3,7 +3,7 @@ package almanac.server.backup;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.stream.Gatherers.mapConcurrent;
+import static java.util.stream.Gatherers.windowFixed;
 
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +60,12 @@ final class Moment implements Closeable {
         }
         Moment moment = new Moment(folder, parts.getFirst());
         try {
-            parts.stream()
-                    .skip(1)
-                    .gather(mapConcurrent(STEPS_AT_ONCE, moment::open))
-                    .forEachOrdered(moment::apply);
+            for (List<String> steps :
+                    parts.stream().skip(1).gather(windowFixed(STEPS_AT_ONCE)).toList()) {
+                moment.apply(steps);
+            }
             return moment;
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             moment.close();
             throw e;
         }
@@ -101,35 +104,54 @@ final class Moment implements Closeable {
         }
     }
 
-    private BackupFile.Reader open(String step) {
+    /** Opens them all at once. Each holds a connection to a bucket, so all are closed whichever fails. */
+    private void apply(List<String> steps) throws IOException {
+        List<Future<BackupFile.Reader>> readers;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            readers = steps.stream()
+                    .map(step -> threads.submit(() -> folder.open(step)))
+                    .toList();
+        }
         try {
-            return folder.open(step);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            for (Future<BackupFile.Reader> reader : readers) {
+                if (reader.state() == Future.State.FAILED) {
+                    if (reader.exceptionNow() instanceof RuntimeException failure) {
+                        throw failure;
+                    }
+                    throw new IOException(reader.exceptionNow().getMessage(), reader.exceptionNow());
+                }
+                apply(reader.resultNow());
+            }
+        } finally {
+            readers.stream()
+                    .filter(reader -> reader.state() == Future.State.SUCCESS)
+                    .forEach(reader -> discard(reader.resultNow()));
+        }
+    }
+
+    private static void discard(BackupFile.Reader reader) {
+        try {
+            reader.close();
+        } catch (IOException _) {
+            // Nothing more is wanted of it.
         }
     }
 
     private void apply(BackupFile.Reader reader) {
-        try (reader) {
-            BackupFile.Header header = reader.header();
-            BackupFile.Step step = header.step();
-            if (step == null
-                    || step.after() != last.revision()
-                    || !header.lineage().includes(last.lineage())) {
-                throw BackupFolder.damaged(reader.location());
-            }
-            records.putAll(header.records());
-            step.removedRecords().forEach(records::remove);
-            step.removedTables().forEach(changed::remove);
-            removed.addAll(step.removedTables());
-            reader.tables().forEach(table -> {
-                SavedTable spooled = table.move(this::spool);
-                changed.merge(table.name(), spooled, (before, now) -> now.after(before));
-            });
-            last = header;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        BackupFile.Header header = reader.header();
+        BackupFile.Step step = header.step();
+        if (step == null || step.after() != last.revision() || !header.lineage().includes(last.lineage())) {
+            throw BackupFolder.damaged(reader.location());
         }
+        records.putAll(header.records());
+        step.removedRecords().forEach(records::remove);
+        step.removedTables().forEach(changed::remove);
+        removed.addAll(step.removedTables());
+        reader.tables().forEach(table -> {
+            SavedTable spooled = table.move(this::spool);
+            changed.merge(table.name(), spooled, (before, now) -> now.after(before));
+        });
+        last = header;
     }
 
     /** The steps may hold more than fits in memory. */

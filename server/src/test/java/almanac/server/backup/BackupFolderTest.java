@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.Cbor;
 import almanac.engine.tenant.Tenant;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +63,43 @@ class BackupFolderTest {
                 .isInstanceOf(BackupException.class)
                 .hasMessageContaining("can't be read back");
         assertThat(folder.files()).isEmpty();
+    }
+
+    @Test
+    void pointThatFailsToBeReadLeavesNoStepOpen() throws IOException {
+        List<String> names = LongStream.range(0, 40)
+                .mapToObj(number -> new Link(0, "0123abcd", number, number == 0).name())
+                .toList();
+        for (String name : names) {
+            folder.complete(draft(1, 0, Map.of()), name);
+        }
+        Set<InputStream> open = ConcurrentHashMap.newKeySet();
+        CountDownLatch laterAreOpen = new CountDownLatch(2);
+        InvocationHandler failing = (_, method, arguments) -> {
+            if (!method.getName().equals("read")) {
+                return method.invoke(folder.vault(), arguments);
+            }
+            if (arguments[0].equals(names.get(1))) {
+                laterAreOpen.await();
+                throw new IOException("slow down");
+            }
+            InputStream in = new ByteArrayInputStream(Files.readAllBytes(path.resolve((String) arguments[0]))) {
+                @Override
+                public void close() {
+                    open.remove(this);
+                }
+            };
+            open.add(in);
+            laterAreOpen.countDown();
+            return in;
+        };
+        Vault vault =
+                (Vault) Proxy.newProxyInstance(Vault.class.getClassLoader(), new Class<?>[] {Vault.class}, failing);
+
+        assertThatThrownBy(() ->
+                        Moment.of(new BackupFolder(vault), names.getLast()).close())
+                .hasMessageContaining("slow down");
+        assertThat(open).isEmpty();
     }
 
     @Test
