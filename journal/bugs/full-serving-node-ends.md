@@ -1,6 +1,6 @@
 # Lookups ended a serving node that was full of tables
 
-Names: invariant 9
+Names: invariant 9; full-serving-node-ends
 State: fixed
 
 ## Who found it
@@ -21,12 +21,13 @@ Half of the heap for tables, a third for requests and more than two eighths for 
 A serving node's caches have a thirty-second of the heap each, as with several roles. The default budget [gives way to tables and objects](several-roles-refuse-large-requests.md), down to an eighth. The limit of tables is unchanged.
 The same cluster then lived through that load twice, and answered 200 or 429.
 
-Nodes that only commit, store or hold pointers have the same budget now, and keep their caches of an eighth. On paper those still pass the heap when they are all full beside a full map. That was not run.
+On paper, the bounds of nodes that only commit, store or hold pointers still passed the heap when all were full beside a full map. A later model made those add up too. A committer's caches have a sixteenth each, and the others' a thirty-second.
+The map has two fifths of the heap, and a quarter on a store node. No such node was filled on a cluster, before or after.
 
 ## Cost
 
-A serving node keeps a quarter as many small files on its heap, and with less than 16 GB loads fewer copies at once. On a full one, the largest request is three eighths of what it was. Not timed.
+A serving node keeps a quarter as many small files on its heap, and with less than 16 GB loads fewer copies at once. On a full one, the largest request is three eighths of what it was. A node that only commits has half its former caches, and one that only commits or holds pointers takes a fifth fewer tables. Not timed.
 
 ## Test
 
-`HeapSharesTest.boundsOfAServingNodeAddUpToLessThanTheLeastHeap`, which fails with the former shares. Only the cluster shows a real heap.
+`HeapSharesTest.boundsOfAServingNodeAddUpToLessThanTheLeastHeap`, and its like for those three roles, which fail with the former shares. Only the cluster shows a real heap.

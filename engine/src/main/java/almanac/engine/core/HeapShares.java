@@ -31,7 +31,14 @@ public record HeapShares(long heapBytes, List<Role> roles) {
 
     /** The default of {@link Settings#cacheBytes}, of which each role holds one or more. */
     public long cacheBytes() {
-        return heapBytes / (hasSeveralRoles() || roles.contains(Role.SERVE) ? 32 : 8);
+        if (roles.size() != 1) {
+            return heapBytes / 32;
+        }
+        return switch (roles.getFirst()) {
+            case BUILD -> heapBytes / 8;
+            case COMMIT -> heapBytes / 16;
+            case POINTER, STORE, SERVE -> heapBytes / 32;
+        };
     }
 
     /** For the map's records and the node's copies. */
@@ -39,8 +46,13 @@ public record HeapShares(long heapBytes, List<Role> roles) {
         if (buildsBesideStorage()) {
             return heapBytes / 16;
         }
-        if (!hasSeveralRoles()) {
-            return heapBytes / (roles.contains(Role.BUILD) ? 8 : 2);
+        if (roles.size() == 1) {
+            return switch (roles.getFirst()) {
+                case BUILD -> heapBytes / 8;
+                case STORE -> heapBytes / 4;
+                case POINTER, COMMIT -> heapBytes * 2 / 5;
+                case SERVE -> heapBytes / 2;
+            };
         }
         return heapBytes / (roles.stream().allMatch(HeapShares::isStorage) ? 5 : 8);
     }

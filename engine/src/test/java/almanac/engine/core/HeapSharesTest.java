@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class HeapSharesTest {
@@ -38,6 +39,12 @@ class HeapSharesTest {
     @Test
     void boundsOfAServingNodeAddUpToLessThanTheLeastHeap() {
         assertBoundsFitAsItFills(List.of(Role.SERVE));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POINTER", "STORE", "COMMIT"})
+    void boundsOfANodeThatOnlyKeepsDataAddUpToLessThanTheLeastHeap(Role role) {
+        assertBoundsFitAsItFills(List.of(role));
     }
 
     private static void assertBoundsFitAsItFills(List<Role> roles) {

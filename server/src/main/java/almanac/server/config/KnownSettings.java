@@ -87,7 +87,7 @@ public final class KnownSettings {
             new Setting(
                     "cache_megabytes",
                     number(1, 1 << 20),
-                    "1/8 of the heap, or 1/32 on a serving node or one with several roles",
+                    "1/32 of the heap, or 1/16 on a node that only commits, and 1/8 on one that only builds",
                     "Each node's cache of small files."),
             new Setting(
                     "build_threads",
