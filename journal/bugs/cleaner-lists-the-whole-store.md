@@ -1,7 +1,7 @@
 # The cleaner held a listing of the whole store
 
-Names: invariant 9; listing-1
-State: fixed
+Names: invariant 9; listing-1; cleaner-lists-the-whole-store
+State: open
 
 ## Who found it
 
@@ -26,6 +26,9 @@ A round lists a `Window`: a range of owners, whole for each of them, that ends o
 
 Still held whole: the segments, at one for each claim; about 40 bytes for each owner that waits in a sweep; the addresses of tables' present files; and about 70 bytes an owner for each table that can't be read. None of those was run to its end.
 
+That remainder is open, and no fix was tried, for lack of time. An erasure's pass over the segments and the marks of present files both rest on having them all, so each would need windows of its own.
+A committer leaves at most about 3,600 segments under a light load with the default history, and more in step with `history_seconds`.
+
 ## Cost
 
 A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures waited two or three times as long, until [a later fix](slow-pass-of-the-cleaner.md), which also replaced the rule for their end. A store of one window is cleaned as before.
@@ -35,5 +38,7 @@ A pass takes a round for each window, so a builder of 512 MB needs 25 minutes fo
 The simulation's stories with a small cache have windows of 64 objects. With 8, as a trial, three of them broke no rule but had garbage left at their deadline, and passed when given longer.
 
 `LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out.
+
+`cleanerHoldsFewSegmentsAtOnce` is the expected failure.
 
 On a cluster with windows of 256 objects, 350 of 700 tables were dropped, and the other 350 then exported whole.

@@ -229,7 +229,7 @@ public final class Purges {
             if (stored != null && past.version() == table.base().version() && past.endRevision() >= since) {
                 try {
                     FileRef base = inOrderOf(stored, table, deleted, objects);
-                    orders.add(new Base.Past(past.tenure(), past.version(), List.of(), past.endRevision(), base));
+                    orders.add(new Base.Past(past.tenure(), past.version(), List.of(), past.endRevision(), base, 0));
                 } catch (RuntimeException e) {
                     if (!Damage.isLoss(e)) {
                         throw e;

@@ -10,11 +10,13 @@ import almanac.engine.core.Limit;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
+import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +37,28 @@ public final class Quotas {
 
     private static final int MAX_NAMES = 10_000;
 
-    /** The bytes of a tenant's current tables by name, those of their edits' history, and the sum of both. */
-    public record Usage(Map<String, Long> tables, long historyBytes, long bytes) {}
+    /** What the history keeps of dropped tables, and of files that were written anew, counts only beyond so many quotas. */
+    private static final int FREE_QUOTAS = 3;
+
+    /** A dropped table's name keeps its version for good. A tenant may have this many more of those than it may have tables. */
+    private static final int SPARE_DROPPED_NAMES = 10_000;
+
+    /**
+     * @param tables the bytes of each current table, by name
+     * @param pasts of each name that has one
+     * @param historyBytes those of edits and merges, and of earlier files as far as they count
+     * @param bytes all that counts
+     */
+    public record Usage(Map<String, Long> tables, Map<String, Past> pasts, long historyBytes, long bytes) {}
+
+    /**
+     * What a name keeps beside its present rows.
+     *
+     * @param trailBytes of its merges
+     */
+    public record Past(long trailBytes, Base.Earlier earlier) {
+        private static final Past NONE = new Past(0, new Base.Earlier(0, 0));
+    }
 
     /** @param generation of the tenant's record, which tells it from an earlier one of its name */
     private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
@@ -68,9 +90,9 @@ public final class Quotas {
         // With the dropped ones, whose history may last.
         List<Versioned<Pointer>> tables = node.catalog().list(Pointer.FAMILY, tenant + "/");
         if (tables.size() <= FEW_TABLES) {
-            return measure(tables);
+            return measure(tenant, tables);
         }
-        CompletableFuture<Usage> usage = node.scheduler().spawn(() -> measure(tables));
+        CompletableFuture<Usage> usage = node.scheduler().spawn(() -> measure(tenant, tables));
         measured.put(tenant, new Measured(generation, node.nowMillis(), tables.size(), usage));
         return node.await(usage);
     }
@@ -78,7 +100,13 @@ public final class Quotas {
     /** The bytes that an upload may give a table. What it replaces doesn't count, so a full tenant can still shrink. */
     public long roomFor(TableName table) {
         Usage usage = usage(table.tenant());
-        long others = usage.bytes() - usage.tables().getOrDefault(table.toString(), 0L);
+        Past own = usage.pasts().getOrDefault(table.toString(), Past.NONE);
+        long fileBytes = sum(usage.pasts(), past -> past.earlier().fileBytes());
+        long others = usage.bytes()
+                - usage.tables().getOrDefault(table.toString(), 0L)
+                - Math.min(own.trailBytes(), storageBytes(table))
+                - countedOfFiles(table.tenant(), fileBytes)
+                + countedOfFiles(table.tenant(), fileBytes - own.earlier().fileBytes());
         long room = storageBytes(table) - others;
         if (room <= 0) {
             throw noRoom(table);
@@ -111,7 +139,8 @@ public final class Quotas {
         return switch (kind) {
             case TABLES -> limits.of(tenant, Limit.TABLES) - tablesOf(tenant).count();
             case BYTES ->
-                limits.of(tenant, Limit.STORAGE_BYTES) - measure(names.toList()).bytes();
+                limits.of(tenant, Limit.STORAGE_BYTES)
+                        - measure(tenant, names.toList()).bytes();
             case NAMES ->
                 mostNames(tenant)
                         - names.filter(name -> name.get().version() == 0).count();
@@ -139,6 +168,7 @@ public final class Quotas {
             uncounted.put(tenant, new Uncounted(limit, allowed.tablesLeft() - 1));
             return;
         }
+        requireFewDropped(table, limit);
         long count = tablesOf(tenant).count();
         if (limit - count < UNCOUNTED_PART) {
             node.catalog().sync();
@@ -150,16 +180,63 @@ public final class Quotas {
         }
     }
 
+    /** A drop frees a table's place at once, and a restore always goes on. So the dropped ones have limits of their own. */
+    private void requireFewDropped(TableName table, long limit) {
+        List<Versioned<Pointer>> dropped = droppedBeside(table);
+        Pointer own = node.pointer(table).value();
+        if ((own == null || own.version() == 0) && dropped.size() - SPARE_DROPPED_NAMES >= limit) {
+            throw past(
+                    table.tenant(),
+                    Limit.TABLES,
+                    "It has dropped " + dropped.size()
+                            + " tables, whose names keep their versions. Use one of those names");
+        }
+        long live = tablesOf(table.tenant()).count();
+        if (live < limit && live + beyond(FREE_QUOTAS, limit, dropped.size()) >= limit) {
+            node.catalog().sync();
+            if (live + beyond(FREE_QUOTAS, limit, restorableAmong(droppedBeside(table))) >= limit) {
+                throw past(
+                        table.tenant(),
+                        Limit.TABLES,
+                        "So many dropped tables count while they can be restored. Purge some");
+            }
+        }
+    }
+
+    private List<Versioned<Pointer>> droppedBeside(TableName table) {
+        return node.catalog().stream(Pointer.FAMILY, table.tenant() + "/", "")
+                .filter(name -> !name.get().exists() && name.get().version() > 0)
+                .filter(name -> !name.name().equals(table.toString()))
+                .toList();
+    }
+
+    private long restorableAmong(List<Versioned<Pointer>> dropped) {
+        long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+        long[] count = {0};
+        Tasks.forEach(
+                node.scheduler(),
+                dropped.size(),
+                READS_AT_ONCE,
+                index -> Tasks.attempt("measure", () -> {
+                    // A purge leaves a commit whose revision has always expired.
+                    Table table = node.snapshots().at(dropped.get(index).get());
+                    count[0] += table.snapshot().commit().revision() >= expiredBefore ? 1 : 0;
+                }));
+        return count[0];
+    }
+
     private Stream<Versioned<Pointer>> tablesOf(String tenant) {
         return node.catalog().stream(Pointer.FAMILY, tenant + "/", "")
                 .filter(pointer -> pointer.get().exists());
     }
 
     /** A table that can't be read counts as empty, so that it holds up no other. */
-    private Usage measure(List<Versioned<Pointer>> tables) {
+    private Usage measure(String tenant, List<Versioned<Pointer>> tables) {
         Map<String, Long> bytes = new HashMap<>();
-        long[] historyBytes = {0};
-        long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+        Map<String, Past> pasts = new HashMap<>();
+        long[] editBytes = {0};
+        Horizon horizon = Horizon.of(node.catalog());
+        long expiredBefore = horizon.history().expiredBefore();
         Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = tables.get(index);
             if (pointer.get().exists()) {
@@ -168,10 +245,36 @@ public final class Quotas {
             Tasks.attempt("measure", () -> {
                 Table table = node.snapshots().at(pointer.get());
                 bytes.replace(pointer.name(), table.bytes());
-                historyBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
+                editBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
+                Past past = new Past(
+                        table.trailBytes(),
+                        table.base().earlier(expiredBefore, horizon.undo().expiredBefore()));
+                if (!past.equals(Past.NONE)) {
+                    pasts.put(pointer.name(), past);
+                }
             });
         });
-        return new Usage(bytes, historyBytes[0], bytes.values().stream().reduce(historyBytes[0], Long::sum));
+        long historyBytes = editBytes[0]
+                + sum(pasts, Past::trailBytes)
+                + countedOfFiles(tenant, sum(pasts, past -> past.earlier().fileBytes()))
+                + beyond(
+                        FREE_QUOTAS,
+                        limits.of(tenant, Limit.STORAGE_BYTES),
+                        sum(pasts, past -> past.earlier().rewrittenBytes()));
+        return new Usage(bytes, pasts, historyBytes, bytes.values().stream().reduce(historyBytes, Long::sum));
+    }
+
+    /** Earlier files, those of dropped tables too, are free up to what nightly files that fill the quota would leave. */
+    private long countedOfFiles(String tenant, long fileBytes) {
+        return beyond(node.settings().pastUploads(), limits.of(tenant, Limit.STORAGE_BYTES), fileBytes);
+    }
+
+    private static long beyond(int times, long quota, long used) {
+        return Math.max(0, used - times * Math.min(quota, used));
+    }
+
+    private static long sum(Map<String, Past> pasts, ToLongFunction<Past> bytes) {
+        return pasts.values().stream().mapToLong(bytes).sum();
     }
 
     private AlmanacException past(String tenant, Limit limit, String cure) {

@@ -81,7 +81,7 @@ final class Receiver {
     Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
         boolean getsRecord = upload.resumable() && upload.progress().state() == Upload.State.OPEN;
         if (getsRecord) {
-            partRecords.requireRoom(upload.table().tenant());
+            partRecords.requireRoom(upload.table().tenant(), quotas.storageBytes(upload.table()));
         }
         long[] roomBytes = {quotas.roomFor(upload.table()) - earlierBytes};
         Packing packing = arrivals.packing(schema, node.table(upload.table()).hash());

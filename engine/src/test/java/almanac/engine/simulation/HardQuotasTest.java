@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
@@ -19,6 +20,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -145,6 +147,149 @@ class HardQuotasTest {
             assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.send(first));
             assertThat(scene.send(scene.upload(TABLE, "", "id,a", "k,1"))).isEqualTo(1);
         });
+    }
+
+    @Test
+    void droppedTablesCountOnceThereAreManyToRestore() {
+        Scene.small(scene -> {
+            limit(scene, Limit.TABLES, 1);
+            for (int name = 0; name < 4; name++) {
+                uploadAndDrop(scene, name, 1);
+            }
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> uploadAndDrop(scene, 4, 1));
+            uploadAndDrop(scene, 3, 1);
+            purge(scene, named(0));
+            uploadAndDrop(scene, 4, 1);
+        });
+    }
+
+    @Test
+    void filesOfDroppedTablesCountOnceTheyAreManyTimesTheQuota() {
+        Scene.small(scene -> {
+            scene.send(scene.upload(named(0), "", Scene.file(200, "1")));
+            limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes() * 11 / 10);
+            drop(scene, named(0));
+            for (int name = 1; name < 4; name++) {
+                uploadAndDrop(scene, name, 200);
+            }
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> uploadAndDrop(scene, 4, 200));
+            purge(scene, named(0));
+            uploadAndDrop(scene, 4, 200);
+            scene.passHours(36);
+            assertThat(usage(scene).bytes()).isZero();
+        });
+    }
+
+    @Test
+    void largeFilesBehindSmallOnesCountToo() {
+        Scene.small(scene -> {
+            scene.send(scene.upload(named(0), "", Scene.file(2000, "1")));
+            limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes() * 11 / 10);
+            drop(scene, named(0));
+            for (int name = 1; name < 4; name++) {
+                scene.send(scene.upload(named(name), "", Scene.file(2000, "1")));
+                scene.send(scene.upload(named(name), "allow_shrink=true", Scene.file(1, "2")));
+            }
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> scene.send(scene.upload(named(4), "", Scene.file(2000, "1"))));
+        });
+    }
+
+    @Test
+    void nightlyFilesThatFillTheQuotaGoOn() {
+        Scene.small(scene -> {
+            for (int night = 0; night < 8; night++) {
+                for (int name = 0; name < 2; name++) {
+                    scene.send(scene.upload(named(name), "", Scene.file(200, Integer.toString(night))));
+                }
+                if (night == 0) {
+                    limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes() * 21 / 20);
+                }
+            }
+
+            assertThat(usage(scene).historyBytes()).isZero();
+        });
+    }
+
+    @Test
+    void trailOfMergesCountsUntilTheNextFile() {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(200, "1"));
+            scene.send(scene.upload(TABLE, "mode=merge", Scene.file(200, "2")));
+            assertThat(usage(scene).historyBytes()).isGreaterThan(200);
+
+            scene.replace("", Scene.file(200, "3"));
+            assertThat(usage(scene).historyBytes()).isZero();
+        });
+    }
+
+    @Test
+    void partsOfOpenUploadsTakeOnlyAFewTimesTheQuota() {
+        Scene.small(scene -> {
+            scene.replace("", Scene.file(200, "1"));
+            limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes());
+            List<Long> open = new ArrayList<>();
+
+            assertRefused(
+                    ErrorCode.STORAGE_FULL, () -> IntStream.range(0, 20).forEach(_ -> openWithAPart(scene, open)));
+            assertThat(open).hasSizeGreaterThan(3);
+            open.forEach(id ->
+                    scene.call(engine -> engine.builder().parts().abort(TABLE, new Caller("", "abort" + id), id)));
+            scene.outside.sleep(2000);
+            openWithAPart(scene, open);
+        });
+    }
+
+    @Test
+    void namesOfDroppedTablesHaveALimitThatStopsOnlyNewNames() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            limit(scene, Limit.TABLES, 1);
+            uploadAndDrop(scene, 0, 1);
+            scene.passHours(26);
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            Pointer forgotten = scene.cluster.pointers.get(Pointer.FAMILY, named(0).toString());
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                Transaction many = new Transaction();
+                IntStream.rangeClosed(1, 10_000)
+                        .forEach(name -> many.replace(
+                                catalog.read(Pointer.FAMILY, named(name).toString()), forgotten));
+                return catalog.swap(many);
+            });
+
+            assertRefused(ErrorCode.STORAGE_FULL, () -> scene.send(scene.upload(TABLE, "", "id,a", "k,1")));
+            scene.send(scene.upload(named(0), "", "id,a", "k,1"));
+        });
+    }
+
+    private static void openWithAPart(Scene scene, List<Long> open) {
+        Ask ask = scene.upload(TABLE, "", Scene.file(200, "2"));
+        long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                .upload();
+        open.add(id);
+        Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        scene.call(engine ->
+                engine.builder().parts().putPart(TABLE, new Caller("", "part" + id), id, 1, part, Encoding.PLAIN));
+    }
+
+    private static void uploadAndDrop(Scene scene, int name, int rows) {
+        scene.send(scene.upload(named(name), "", Scene.file(rows, "1")));
+        drop(scene, named(name));
+    }
+
+    private static void drop(Scene scene, TableName table) {
+        scene.auditor.stop();
+        scene.call(engine -> engine.tables()
+                .drop(table, new Caller("", "drop" + engine.node().nowMillis())));
+        scene.outside.sleep(500);
+    }
+
+    private static void purge(Scene scene, TableName table) {
+        scene.call(engine -> engine.builder().purges().purge(table, new Caller("", "purge")));
+        scene.outside.sleep(500);
     }
 
     private static TableName named(int number) {

@@ -15,6 +15,7 @@ import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,31 @@ class LargeStoreTest {
             assertThat(deleted).isNotEmpty().allMatch(objects -> objects <= 256);
             assertThat(scene.cluster.objects.names("base/")).isEqualTo(named);
             scene.settle();
+        });
+    }
+
+    /** A sweep deletes all that its round has listed, which shows how many that was. */
+    @Test
+    @KnownBug("cleaner-lists-the-whole-store")
+    void cleanerHoldsFewSegmentsAtOnce() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list"));
+            LongStream.range(1L << 40, (1L << 40) + OWNERS)
+                    .mapToObj(claim -> put(scene, ObjectNames.segment(claim), new byte[1]))
+                    .toList()
+                    .forEach(scene.outside::await);
+            List<Integer> deleted = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("delete segment/")) {
+                    deleted.add(message.what().split(" ").length - 1);
+                }
+            });
+            cleaning.release();
+
+            scene.outside.sleep(60_000);
+
+            assertThat(deleted).isNotEmpty().allMatch(objects -> objects <= 256);
         });
     }
 

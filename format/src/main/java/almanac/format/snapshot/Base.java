@@ -12,7 +12,9 @@ import almanac.format.keyed.Run;
 import almanac.format.rule.Notes;
 import almanac.format.rule.Presumptions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +51,15 @@ public record Base(
      *
      * @param tenure the first version of its {@link Tenure}
      * @param beforeFold the file that held the base until that fold
+     * @param bytes of its file, or 0 if an earlier release listed it
      */
     public record Past(
             long tenure,
             long version,
             List<Long> owners,
             long endRevision,
-            @Nullable FileRef beforeFold) {
+            @Nullable FileRef beforeFold,
+            long bytes) {
 
         private void encode(Encoder out) {
             out.number(version)
@@ -66,6 +70,7 @@ public record Base(
             if (beforeFold != null) {
                 beforeFold.encode(out);
             }
+            out.number(bytes);
         }
 
         private static Past decode(Decoder in, int format) {
@@ -75,9 +80,18 @@ public record Base(
                     version,
                     in.list(Decoder::number),
                     in.number(),
-                    in.flag() ? FileRef.decode(in) : null);
+                    in.flag() ? FileRef.decode(in) : null,
+                    format > 4 ? in.number() : 0);
         }
     }
+
+    /**
+     * The room that its {@link Past} bases still take.
+     *
+     * @param fileBytes of the last file of each earlier tenure
+     * @param rewrittenBytes of those that folds and merges have written anew
+     */
+    public record Earlier(long fileBytes, long rewrittenBytes) {}
 
     public sealed interface Content {}
 
@@ -145,6 +159,23 @@ public record Base(
                 .mapToLong(Past::endRevision)
                 .max()
                 .orElse(0);
+    }
+
+    /** Given the horizons of the history, and of the versions that are kept beyond it. */
+    public Earlier earlier(long expiredBefore, long keptSince) {
+        Set<Long> tenures = new HashSet<>(Set.of(lineage.tenure().version()));
+        long fileBytes = 0;
+        long rewrittenBytes = 0;
+        for (Past base : past) {
+            boolean isLast = tenures.add(base.tenure());
+            if (base.endRevision() >= expiredBefore
+                    || lineage.keptSince(keptSince).stream()
+                            .anyMatch(kept -> kept.endRevision() == base.endRevision())) {
+                fileBytes += isLast ? base.bytes() : 0;
+                rewrittenBytes += isLast ? 0 : base.bytes();
+            }
+        }
+        return new Earlier(fileBytes, rewrittenBytes);
     }
 
     /** Every file that it names, but for those of its {@link Kept} versions. */
@@ -235,7 +266,7 @@ public record Base(
     }
 
     private Past ended(long revision, @Nullable FileRef beforeFold) {
-        return new Past(lineage.tenure().version(), version, owners(), revision, beforeFold);
+        return new Past(lineage.tenure().version(), version, owners(), revision, beforeFold, file().bytes());
     }
 
     /** Those of earlier tenures stay, to be counted. */
@@ -355,7 +386,8 @@ public record Base(
                             began,
                             Stream.of(from.number()).filter(owner -> owner != 0).toList(),
                             from.number(),
-                            null);
+                            null,
+                            0);
                 }),
                 in.number());
     }

@@ -73,7 +73,11 @@ public record Table(Snapshot snapshot, Base base) {
         return base.file().bytes() + Run.bytes(snapshot.edits());
     }
 
-    /** The same with its rows packed, as they are on a copy's disk. */
+    public long trailBytes() {
+        return Run.bytes(lineage().trail().runs());
+    }
+
+    /** As {@link #bytes}, with its rows packed, as they are on a copy's disk. */
     public long copyBytes() {
         return base.file().copyBytes() + Run.bytes(snapshot.edits());
     }

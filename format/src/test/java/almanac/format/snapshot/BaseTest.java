@@ -37,6 +37,23 @@ class BaseTest {
     }
 
     @Test
+    void earlierFilesAreToldFromRewrittenOnesAndCountUntilTheyExpire() {
+        Base.Live other = Base.Live.of(
+                SCHEMA,
+                FileLayer.keyed(
+                        new FileSet(List.of(new FileRef(new Address.Stored(Address.Kind.BASE, 8, 0), 30, 0, 1, 0))),
+                        true));
+        Base merged = Base.NONE.replace(1, 10, DATA, 3).carryOn(2, 20, other, 0);
+        Base dropped = Base.decode(
+                merged.replace(3, 30, Base.NONE.content(), 3).encode().inlineBytes());
+
+        assertThat(merged.earlier(0, 0)).isEqualTo(new Base.Earlier(0, 100));
+        assertThat(dropped.earlier(0, 0)).isEqualTo(new Base.Earlier(30, 100));
+        assertThat(dropped.earlier(21, 0)).isEqualTo(new Base.Earlier(30, 0));
+        assertThat(dropped.earlier(31, 0)).isEqualTo(new Base.Earlier(0, 0));
+    }
+
+    @Test
     void lineageIsStoredAndABackupLeavesItsFilesOut() {
         RunBuffer traces = new RunBuffer();
         traces.add(Key.of(new KeyHash(1), new byte[] {'k'}), Trace.NAMED);

@@ -1,0 +1,33 @@
+# A tenant could take room that no quota counted
+
+Names: room-outside-quotas, dropped-pointers-fill-nodes
+State: fixed
+
+## Who found it
+
+The project's own records had it. An independent tester, which is a model, saw one case. Another model fixed it.
+
+## How it showed
+
+With `tables=1` and `storage_bytes=1000000`, five rounds of upload and drop, and then five restores, left five tables and 2.75 MB. By the code, nothing bounded the files of dropped tables, large files behind small ones, files that merges had rewritten,
+the trail of merges, the parts of open uploads, or the pointers of dropped tables.
+
+## Cause
+
+Use was the present tables and the history of their edits, and nothing else.
+
+## Fix
+
+The trail counts in `history_bytes`. The rest is kept for the way back, and to count all of it would break three promises: that a drop frees room, that a nightly file works at the limit, and that an abandoned upload stops no other.
+To refuse restores would break a fourth. So each kind is free up to three times the quota, and counts beyond that. A tenant may have 10,000 more dropped names than tables. `docs/run/quotas.md` has the table.
+
+A tenant can therefore still hold several times its quota, and restores can make that much live, after which its uploads are refused. What changed is that there is a bound.
+
+## Cost
+
+A base lists the size of each earlier file, in its format 5. Files that an earlier release replaced count as nothing until they expire. The limits on dropped tables and open parts are checked before a commit, so requests that run at once may pass them by a little.
+A tenant that uses new names for good must in the end reuse some, or have `tables` raised. To delete such a pointer would give a name's versions out twice.
+
+## Test
+
+In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard.
