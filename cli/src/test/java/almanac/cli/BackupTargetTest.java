@@ -36,7 +36,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,7 +124,7 @@ class BackupTargetTest {
             assertNextPointRecovers(target, "taken over");
 
             int chains = begun.size();
-            bucket.change(object, rot());
+            bucket.change(object, BackupTargetTest::rot);
             Installation.await("the rot is found", () -> begun.size() > chains);
             assertNextPointRecovers(target, "rotten");
             follower.cancel(true);
@@ -156,7 +155,7 @@ class BackupTargetTest {
     void backupReplacesAnObjectThatHasRottedInABucket() throws Exception {
         try (FakeBucket bucket = new FakeBucket(true)) {
             assertThat(backUp(bucket, "prod", "any")).isTrue();
-            bucket.change(newest(bucket.keys(""), "objects/base"), rot());
+            bucket.change(newest(bucket.keys(""), "objects/base"), BackupTargetTest::rot);
 
             assertThat(backUp(bucket, "prod", "any")).isTrue();
             verify(() -> bucket.target("prod", "any"));
@@ -310,8 +309,8 @@ class BackupTargetTest {
     }
 
     /** No listing shows it. */
-    private static UnaryOperator<FakeBucket.File> rot() {
-        return file -> new FakeBucket.File(flipped(file.content()), file.tag(), file.storageClass());
+    private static FakeBucket.File rot(FakeBucket.File file) {
+        return new FakeBucket.File(flipped(file.content()), file.tag(), file.storageClass());
     }
 
     /** In the header of a full backup or a step. */
