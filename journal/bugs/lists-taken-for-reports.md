@@ -27,7 +27,7 @@ The refusal names `skip_lines=N` and `skip_lines=0`.
 ## Cost
 
 With their table there, all 918 generated lists pass, also the 93 that the last release refused. For a new table, 56 of the 825 are in doubt. In most, all values from some row on have the separator, as below a title.
-[A few more reports](report-like-a-list.md) read as a list. The case of a 30-row title in `reportIsInDoubtHoweverFewOfItsLinesAreRows` now has 21 rows, since the top of that file is the tester's list.
+A few more reports read as a list, until [a longer sample](report-like-a-list.md) told them apart.
 
 ## Test
 

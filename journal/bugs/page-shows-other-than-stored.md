@@ -1,6 +1,6 @@
 # The page found, showed or promised something other than what was stored
 
-Names: web-6, web-8, web-10, web-12, web-13, web-14
+Names: web-6, web-8, web-10, web-12, web-13, web-14, page-shows-other-than-stored
 State: fixed
 
 ## Who found it
@@ -24,13 +24,17 @@ In that order: Find only filtered text; Undo saved the old value as a new edit; 
 
 Find also looks the key up. Undo clears the row and saves its earlier edits again in one conditional batch (`undo.js`). Changed cells wrap, and start near the change. Clear and Keep carry `unchanged_since`. Marks are asked for 100 keys at a time.
 
-A cell that is put back to its exported value still keeps what was saved earlier, since `as_edits` is defined against the exported version. The preview now says so. Comparing with the version of the earlier save instead was dropped: it would undo that save for anyone who starts from a fresh copy of the export.
+A cell that was put back to its exported value kept what an earlier round had saved, since `as_edits` is defined against the exported version. Comparing with the earlier save instead would undo it for anyone who starts
+from a fresh copy of the export. So the preview finds the cells that the same token saved from that export, and that the file has as exported, and asks whether to change them back (`second-round.js`).
+
+Undo could also end the clash of the row's other edits, or save the old value as a new edit, without a word. The API has no write that ends one cell's edit alone. So where Undo can't be exact, it now says what would differ, and writes nothing unless its user agrees.
 
 ## Cost
 
-Each save asks a builder which cells are held, and waits up to 10 s for that. Undo ends the clashes of the row's other edits. It still saves the old value as an edit if the row was edited since, or if no builder answered.
+Each save asks a builder which cells are held, and waits up to 10 s for that. The preview of an export reads the history back to its version, which is slow on a very busy table, and after an earlier round sends the file once more.
+Changing rows back is a write of its own. An upload without a preview, or a second round under another token, gets no such question, and keeps the earlier save as the manual says.
 
 ## Test
 
-In `held.js`, the tests of undoing, of the replaced file, of the narrow screen and of the added row; in `kinds.js`, "finds an address's range"; in `history.js`, "shows a change at the end of a long cell"; in `exports.js`, "warns that a cell which is put back";
+In `held.js`, the tests of undoing and "asks before an undo", of the replaced file, of the narrow screen and of the added row; in `kinds.js`, "finds an address's range"; in `history.js`, "shows a change at the end of a long cell"; in `exports.js`, "asks about what is changed back in an export's second round";
 in `typing.js`, "says that a column is gone". All fail on the earlier build. "says that a new tenant's name is taken", in `everyday.js`, was not run on it.

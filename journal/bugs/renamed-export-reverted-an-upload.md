@@ -1,28 +1,31 @@
 # A renamed export took back a colleague's upload
 
-Names: page-2
+Names: page-2, renamed-export-reverted-an-upload, browser-3, r1-client-4
 State: fixed
 
 ## Who found it
 
-A model that used the page of 0.2.0 in Chromium, as a person would. Another model fixed it.
+Models that used the page in Chromium, as a person would. Other models fixed it.
 
 ## How it showed
 
-Two people exported one version, changed a row each, renamed their files and uploaded them. The second upload took back the first, under "No edited row was affected".
+Two people exported one version, changed a row each, renamed their files and uploaded them. The second upload took back the first. On an unchanged table, a renamed export became a replace,
+so its changes were no edits, and one lost a clash. Answering that a file was no export also overrode the table's `on_clash` and `overwrite_edits`.
 
 ## Cause
 
-The page knew an export only by its name, and took any other file for the table's next whole file.
+The page guessed what a file was: first by its name, and after a first fix also by what this browser had exported, by apostrophes and by a preview's samples. None of these knows an export that was made elsewhere.
 
 ## Fix
 
-It goes by three more signs. If this browser has exported an earlier version, or the file has an export's apostrophes, it asks what the file is. And a preview compares its samples with the last three uploads, and says so if the file takes one's changes back.
+The same bytes can be an export or the next whole file, so the page asks about every file for a table that exists, and sends none before the answer. Only JSON Lines, which no export is, goes unasked.
+The name suggests a version. The browser's memory only labels versions in the list, and the samples only add a warning. The answer changes no other option.
 
 ## Cost
 
-One more question for whoever exports and also uploads other files. An export from another browser that has no apostrophes gets no warning if its preview is skipped, or if no sample is among the rows that it takes back.
+One more click for each upload on the page. An export no longer needs a dry run to be recognised.
 
 ## Test
 
-In `exports.js`, "asks about a renamed export" and "says that a file from elsewhere takes back", each with a replace and a merge.
+In `exports.js`: "saves a renamed export of an unchanged table as edits", "sends no file before its user has said what it is", "doesn't take a colleague's export for the one that this browser made" and
+"leaves the table's settings for clashes in force", which all fail without the fix. Tests that drop a whole file now give that answer first.

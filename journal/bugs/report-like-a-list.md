@@ -1,37 +1,33 @@
-# A report that looks just like a list is read as one
+# A report that looked like a list was read as one
 
 Names: report-like-a-list
 State: fixed
 
 ## Who found it
 
-The model that fixed [try12-3](empty-report-as-one-column.md), and the one that [narrowed that fix](lists-taken-for-reports.md).
+The model that fixed [try12-3](empty-report-as-one-column.md), and the one that [narrowed that fix](lists-taken-for-reports.md). Another model fixed it.
 
 ## How it showed
 
-These make a new table of one column, named after the title:
+These made a new table of one column, named after the title:
 
-- A title of 32 rows or more, or of 22 or more with no blank row below it, above a table whose separator isn't a comma.
-- A header such as `a;b` with no blank row above it and hardly a row below it, among single words. Also one with spaces around its separators, past row 11, or above more than two closing lines.
-- A title above a list of words that has its own header.
-
-An existing table refuses each, since the columns differ.
+- A title of 22 rows or more, above a table whose separator isn't a comma.
+- A header such as `a;b` or `a | b` just below a title, with no rows.
+- A title and a blank line above a list of words that has its own header.
 
 ## Cause
 
-The first 32 rows of each are also the top of a sound list of one column.
+The first 32 rows of each are also the top of a sound list. The expected failures were once replaced by a test of that reading, and the bug called fixed.
 
 ## Fix
 
-Such a file is still read as a list, but it loses no line in silence: a line like its header or an underline is refused, and the command line and the page show the new table's one column.
-See [the lines that look like a header](rows-that-look-like-a-header.md).
-
-Doubting the first two forms was tried, and refused 212 of 825 sound lists that the last release took. The third is the very same text as a list with a blank line.
+A file that starts with over ten single cells is judged by 132 rows, so a title of up to 100 has enough rows below it to tell it from a list with a few separators. The other two forms are in doubt, and are refused with `skip_lines=`, unless the table has just that column.
+What no reader can tell is [still open](report-lines-that-look-like-rows.md).
 
 ## Cost
 
-None.
+A new table needs `skip_lines=0` for a list of words with a blank line below its header, and for one whose values have a separator from some row among the first 100 on.
 
 ## Test
 
-`CsvLayoutsTest.reportThatLooksLikeAListIsReadAsOneAndLosesNoLine`, which replaces two expected failures that wanted these files refused.
+`CsvLayoutsTest.titleOfAReportThatLooksLikeAListIsInDoubt` and `reportIsInDoubtHoweverFewOfItsLinesAreRows`, which fail without the fix. The title of 30 rows is back, and the short list passes without `skip_lines=0` again.

@@ -20,6 +20,7 @@ import {
   storedRow,
   storedRows,
   table,
+  UNAVAILABLE,
   visit,
   writeToken,
 } from "./browser.js";
@@ -208,6 +209,16 @@ export function returnedExports() {
     await page.keyboard.press("Enter");
     await question();
     assert.equal(await button("Upload without a preview").count(), 0);
+  });
+
+  it("asks what a file is if its table couldn't be read when it was chosen", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await visit("#/", writeToken);
+    await button("New table").waitFor();
+    await dropFile(`${name}.csv`, HOSTS);
+    await page.route(new RegExp(`/${name}$`), (route) => route.fulfill(UNAVAILABLE), { times: 1 });
+    await button("Continue").click();
+    await question();
   });
 
   it("leaves the table's settings for clashes in force for a file that is no export", async () => {

@@ -135,6 +135,18 @@ export function finding() {
     await page.getByRole("row", { name: /web-1.*<b>Ann, with admin/ }).waitFor();
   });
 
+  it("lists each of a row's changes once, however many versions lie between them", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    for (let version = 2; version <= 270; version++)
+      await colleagueSets([10, 100, 265].includes(version) ? "web-1" : "web-2", { tier: `${version}` });
+    await visit(`#/tenants/acme/${name}/history`, writeToken);
+    await page.getByLabel("Key of a row").fill("web-1");
+    await press("Enter");
+    await see("The history has nothing earlier.");
+    assert.deepEqual(await page.locator("dialog tbody td:first-child").allInnerTexts(), ["265", "100", "10", "1"]);
+    await button("Close").click();
+  });
+
   it("lists a dropped table, and leads to the history that restores it", async () => {
     await cluster.call("POST", `${table}/replace`, HOSTS);
     await cluster.call("DELETE", table);

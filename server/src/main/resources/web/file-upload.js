@@ -72,7 +72,7 @@ export class FileUpload extends State {
             class: "card stack",
             ref: this.#form,
             inert: this.isBusy,
-            onInput: () => this.#options.mode && this.#offer(),
+            onInput: () => !this.#mayBeExport() && this.#offer(),
           },
           this.#options.draw(),
           // Enter submits only a form that has such a button.
@@ -141,8 +141,12 @@ export class FileUpload extends State {
   }
 
   /** Nothing in a file tells an export from the next whole file, so none is sent until its user has said what it is. */
+  #mayBeExport() {
+    return !this.#options.mode && Boolean(this.#table.description ?? this.#table.failure);
+  }
+
   #nextQuestion() {
-    if (!this.#options.mode) return this.#exportQuestion();
+    if (this.#mayBeExport()) return this.#exportQuestion();
     const found = this.#apostrophes;
     const keep = () => {
       this.#apostrophes = null;
@@ -346,6 +350,7 @@ export class FileUpload extends State {
     const table = this.#table;
     const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed);
     if (!result) return;
+    this.#options.mode ||= "whole";
     this.isDone = true;
     table.saw(result.version);
     table.refresh();

@@ -6,7 +6,6 @@ import { actions, aside, badge, button, element, plainTable, remark, tableRow, w
 import { authorOf, brief, time } from "./format.js";
 import { Latest } from "./latest.js";
 
-/** As many as a page of changes covers. */
 const VERSIONS_PER_READ = 256;
 const READS_PER_STRETCH = 20;
 const CHANGES_PER_STRETCH = 100;
@@ -99,7 +98,8 @@ async function between(table, key, start, end) {
   const changes = [];
   for (let after = start; after < end; ) {
     const page = await read(`${table.path}/changes`, { query: { key, after, limit: end - after } });
-    changes.push(...page.changes);
+    // The limit counts changes, so a page may run on past the window.
+    changes.push(...page.changes.filter((/** @type {Change} */ { version }) => version <= end));
     after = page.version;
   }
   return changes;

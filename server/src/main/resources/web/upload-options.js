@@ -46,10 +46,7 @@ export class UploadOptions extends State {
     super();
     this.#description = description;
     this.#isOpen.file = !description;
-    if (!description) {
-      this.mode = "whole";
-      return;
-    }
+    if (!description) return;
     const { on_clash, allow_shrink, max_removed_percent, overwrite_edits } = description.settings;
     this.#shrinksFreely = allow_shrink && max_removed_percent === null;
     Object.assign(this.named, { on_clash, allow_shrink: this.#shrinksFreely });
