@@ -6,7 +6,7 @@ A model that had written none of these changes checked whether each test is as s
 |---|---|
 | `HardQuotasTest` | As strict. One case is the former expected failure, word for word. Another wanted a refused name's pointer gone within seconds, which a retry's promise forbids. It now wants that after the outcome has expired, and one more record gone at once |
 | `SmallUploadsTest.smallFileTakesOneSwapAndKeepsEdits` | Was narrower, by a wait for the committer's mirror. It is as it first was again, since [the committer now waits](bugs/second-swap-after-a-new-table.md) |
-| `CsvLayoutsTest.reportsWithFewRows` | Weaker: its title of 30 rows became 21, since such a file starts like a sound list. The first case is kept as an expected failure. One short list now passes `skip_lines=0` |
+| `CsvLayoutsTest.reportsWithFewRows` | Was weaker: its title of 30 rows had become 21, and one short list passed `skip_lines=0`. Both are as they first were again, since [such reports are now told from lists](bugs/report-like-a-list.md) |
 | `RefusedFilesTest` | As strict, by reading. Two tests wanted a mended file to commit under the refused one's key, which API.md forbids |
 | `StoreDiskFaultTest`, `ListingsAcrossPurgesTest` | As strict, by reading. The first waits for each node's listing, and also checks its size |
 | `ErasedBytesTest` | As strict about rows. One test now wants its label to stay, and no longer checks that it ever goes |
@@ -82,7 +82,7 @@ The same model judged these, by reading. Tests that only gained cases are left o
 | `StrandedNodesTest.everyCopyRestarts…` | Stricter: the restart comes after 2 s again |
 | `PointerServiceTest`, `SyncedAppendsTest`, `PointerChangesTest` | As strict, on plain sockets. A refusal is now any closed connection, beside a call that must succeed. The last now fails a sender at two moments, one of which had shown a hang |
 | `HeavyUseTest`, `FakeDisk`, `LinkPaceTest`, `JsonLinesTest` | Stricter, by further assertions or inputs |
-| `ZstdStreamTest`, the bomb | New, and then changed with the product. Its piece is now one batch by the code's own constants, and no longer 1 MiB, so it would pass if those grew |
+| `ZstdStreamTest`, the bomb | New, and then changed with the product. Its piece was one batch by the code's own constants, so it would have passed if those grew. The test now states 768 KiB itself, below the first 1 MiB |
 | `LearnerTest`, `Loaded`, `ShardedFileTest` | The first two lost new assertions together with the code that they tested. The third only shares its set-up with a new expected failure |
 | `ValueTextsTest` | The same texts, read one step sooner. `ParquetTest` still follows them into rows |
 | `ShelfFileTest`, `SplitShelfTest`, `RowMatcherTest`, `ProgressWatchTest`, `PacedSendingTest`, `LedgerTest`, `LogFailureTest`, `LogRecoveryTest`, `ReadErrorsTest`, `LayersTest`, `Installation` | The same assertions, through new signatures or set-up |
