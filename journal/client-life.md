@@ -62,3 +62,4 @@ Listing `application/x-ndjson` as an upload's body broke every upload: the gener
 
 A model ran `experiments/kafka/run` twice, on six busy cores: 20M events of seven tenants, in two partitions. Each time the application was killed twice, and came back with an empty disk.
 No event was missing or wrong, and about 38,000 came twice, as Kafka's default guarantee allows. Once warm, an event took 4.0 to 6.3 µs of its CPU. Exactly-once mode was not tried.
+A later fault [did lose one](bugs/examples-lose-events.md), so the example now makes batches only in that mode. These figures are from before.

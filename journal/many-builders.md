@@ -23,7 +23,7 @@ Parts were independent already: each has its own record, and the commit needs on
 It can't read CSV, and its `replace` has one idempotency key that must also tell another file. That is why 0.2.0 [braided](uploaders-link.md#several-connections) one request over several connections.
 
 Now the cluster judges the file's start once, and returns a top that states the header and the dialect. The client cuts at line breaks that look safe from the quotes nearby. A wrong cut leaves a
-part that ends inside quotes, which is refused. The upload has the request, key and base of the one request that it stands for, and its outcome knows the file by length and CRC-32C.
+part that ends inside quotes, which is refused. The upload has the request, key and base of the one request that it stands for, and its outcome knows the file by [its digest](bugs/java-upload-known-by-crc.md).
 So whatever goes wrong, the client sends that request after all, and no error's line needs translating.
 
 | Rejected | Why |

@@ -19,7 +19,7 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 
 1. Every run has one idempotency key, which is on the local disk before it is sent. Its record names the cluster's id, the table, the options and the content.
 2. A run with the same record takes that key. The cluster keeps the base, the parts and the outcome under it, so the run sends no `base=` of its own.
-3. A record ends when a run has printed the key's outcome, or when other content is committed by this user into that table.
+3. A record ends when a run has printed the key's outcome, or when other content is [known to be committed](bugs/rerun-after-an-upload-that-wrote-nothing.md) by this user into that table.
 4. If the cluster may have forgotten the key, with age or in a recovery, the run exits with 8 until `--restart`.
 5. `Outcome.ofFailure`, in the client, is the one place that tells `Refused` from `Unknown`. The exit code follows from it. A refusal that comes before anybody has looked at the key, such as a bad token's, is `Unknown` in a rerun.
 6. For an upload in parts, no single request's refusal is the outcome. The run aborts the upload and reports the end that the cluster has recorded, which may be another run's commit.
@@ -42,8 +42,7 @@ We patched it case by case ([its base](bugs/resumed-upload-loses-its-base.md), [
 - A job that loses its state folder between runs, as in a fresh container, must pass `--idempotency-key`.
 - Records of 0.2.0 are not read. That release started afresh under another build too.
 - Another build may cut a file elsewhere. So it gets a finished upload's outcome, but aborts an open one, and says so.
-- A pipe that is cut off before all its parts are saved has no content to be known by. It has committed nothing, and its rerun is a new upload, which comes after any merge in between. The matrix first expected it to keep its base, in a case that its rotation never reached. Reading the pipe on to its end would mend that for exit code 7, though not for a kill.
-- The Java client's `Csv.of(opener)` still takes a stream's end for the file's, so that half of the script clients-12 stays wrong. Refusing streams would break programs that follow the manual of 0.2.0. `Csv.ofOutput` is the cure for a process.
+- A pipe that is cut off has no content to be known by. Its rerun [keeps the base](bugs/cut-pipe-rerun-erases-a-merge.md), but not the parts.
 
 ## Tests
 

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -54,10 +55,22 @@ public final class Enrich {
 
     /** The event's own text is kept, since writing it anew would round its numbers. */
     private static CompletableFuture<String> enrich(Lookups lookups, String line) {
-        ObjectNode event = JSON.readValue(line, ObjectNode.class);
+        ObjectNode event = eventIn(line);
+        if (event == null) {
+            return CompletableFuture.completedFuture(line);
+        }
         String opened = line.substring(0, line.lastIndexOf('}')) + (event.isEmpty() ? "" : ",");
         return fieldsFor(lookups, event)
                 .thenApply(added -> opened + JSON.writeValueAsString(added).substring(1));
+    }
+
+    /** Null for a line that is no JSON object, which is passed on as it is. */
+    private static ObjectNode eventIn(String line) {
+        try {
+            return JSON.readTree(line) instanceof ObjectNode event ? event : null;
+        } catch (JacksonException notJson) {
+            return null;
+        }
     }
 
     /** Never fails: an event that can't be enriched is passed on with the reason. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
@@ -25,7 +26,10 @@ import org.apache.kafka.streams.state.Stores;
 
 /**
  * Enriches a stream whose keys are tenants, a batch at a time: {@code events.process(new BatchedEnrichment(...))}. Events keep their
- * order and their times, but not their headers. They wait in a state store, since Kafka Streams may commit their offsets meanwhile.
+ * order and their times, but not their headers. Those without a value pass as they are.
+ *
+ * <p>Events wait in a state store, since Kafka Streams may commit their offsets meanwhile. Only a transaction takes them out of it and
+ * into the output in one step. So unless {@code processing.guarantee} is {@code exactly_once_v2}, none waits, and each is looked up alone.
  *
  * @param lookups one for the whole process
  * @param table its name in every tenant
@@ -52,6 +56,33 @@ public record BatchedEnrichment(Lookups lookups, String table, Function<String, 
         return new Batches();
     }
 
+    /** The time, the key and the value, a line each. After the time come the lengths of the two, where -1 stands for null. */
+    static String toText(Record<String, String> event) {
+        return event.timestamp() + " " + lengthOf(event.key()) + " " + lengthOf(event.value()) + "\n" + event.key()
+                + "\n" + event.value();
+    }
+
+    static Record<String, String> fromText(String text) {
+        String[] lines = text.split("\n", 3);
+        String[] head = lines[0].split(" ");
+        long time = Long.parseLong(head[0]);
+        if (head.length == 1) {
+            // An earlier release of this example stored no lengths.
+            return new Record<>(lines[1], lines[2], time);
+        }
+        int keyLength = Integer.parseInt(head[1]);
+        int valueLength = Integer.parseInt(head[2]);
+        int keyStart = lines[0].length() + 1;
+        return new Record<>(
+                keyLength < 0 ? null : text.substring(keyStart, keyStart + keyLength),
+                valueLength < 0 ? null : text.substring(text.length() - valueLength),
+                time);
+    }
+
+    private static int lengthOf(String text) {
+        return text == null ? -1 : text.length();
+    }
+
     private final class Batches implements Processor<String, String, String, String> {
         private final List<Record<String, String>> waiting = new ArrayList<>();
 
@@ -60,18 +91,20 @@ public record BatchedEnrichment(Lookups lookups, String table, Function<String, 
 
         private ProcessorContext<String, String> context;
         private KeyValueStore<Long, String> store;
+        private boolean mayWait;
 
         @Override
         public void init(ProcessorContext<String, String> given) {
             context = given;
             store = context.getStateStore(STORE);
+            mayWait = StreamsConfig.EXACTLY_ONCE_V2.equals(
+                    context.appConfigs().get(StreamsConfig.PROCESSING_GUARANTEE_CONFIG));
             List<KeyValue<Long, String>> saved = new ArrayList<>();
             try (KeyValueIterator<Long, String> all = store.all()) {
                 all.forEachRemaining(saved::add);
             }
             for (KeyValue<Long, String> entry : saved) {
-                String[] parts = entry.value.split("\n", 3);
-                waiting.add(new Record<>(parts[1], parts[2], Long.parseLong(parts[0])));
+                waiting.add(fromText(entry.value));
                 numbers.add(entry.key);
             }
             context.schedule(LONGEST_WAIT, PunctuationType.WALL_CLOCK_TIME, time -> flush());
@@ -79,13 +112,14 @@ public record BatchedEnrichment(Lookups lookups, String table, Function<String, 
 
         @Override
         public void process(Record<String, String> event) {
+            waiting.add(event);
+            if (!mayWait || waiting.size() >= BATCH_EVENTS) {
+                flush();
+                return;
+            }
             long number = numbers.isEmpty() ? 0 : numbers.get(numbers.size() - 1) + 1;
             numbers.add(number);
-            store.put(number, event.timestamp() + "\n" + event.key() + "\n" + event.value());
-            waiting.add(event);
-            if (waiting.size() >= BATCH_EVENTS) {
-                flush();
-            }
+            store.put(number, toText(event));
         }
 
         private void flush() {
@@ -93,13 +127,19 @@ public record BatchedEnrichment(Lookups lookups, String table, Function<String, 
             int[] places = new int[waiting.size()];
             for (int at = 0; at < places.length; at++) {
                 Record<String, String> event = waiting.get(at);
-                List<String> keys = keysByTenant.computeIfAbsent(event.key(), tenant -> new ArrayList<>());
-                places[at] = keys.size();
-                keys.add(keyOf.apply(event.value()));
+                if (event.value() != null) {
+                    List<String> keys = keysByTenant.computeIfAbsent(event.key(), tenant -> new ArrayList<>());
+                    places[at] = keys.size();
+                    keys.add(keyOf.apply(event.value()));
+                }
             }
             Map<String, Rows> answers = lookUp(keysByTenant);
             for (int at = 0; at < places.length; at++) {
                 Record<String, String> event = waiting.get(at);
+                if (event.value() == null) {
+                    context.forward(event);
+                    continue;
+                }
                 Rows rows = answers.get(event.key());
                 Optional<String> error =
                         rows == null ? Optional.of("invalid_request") : rows.failure().map(AlmanacClientException::code);

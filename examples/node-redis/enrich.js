@@ -30,8 +30,19 @@ async function lookUp(table, host) {
   }
 }
 
+// Null for a line that is no JSON object, which is passed on as it is.
+function eventIn(line) {
+  try {
+    const value = JSON.parse(line);
+    return typeof value === "object" && !Array.isArray(value) ? value : null;
+  } catch {
+    return null;
+  }
+}
+
 async function enrich(line) {
-  const event = JSON.parse(line);
+  const event = eventIn(line);
+  if (!event) return line + "\n";
   const table = `${event.tenant ?? ""}/hosts`;
   const added = {};
   try {

@@ -1,7 +1,7 @@
 # The admin's late retry of a write is saved again in a tenant that was made again
 
 Names: admins-retry-in-the-next-tenant, core3-6, try9-2
-State: fixed
+State: open
 
 ## Who found it
 
@@ -32,7 +32,7 @@ The Java client asks for the id once for each tenant, and only with the admin to
 | Refuse the first write, and tell the id then | A large file would be sent twice |
 | An option for the id, beside the key | Programs that keep only the key would stay unsafe |
 
-A write without the header is as before. So is one under a key that the caller chose, if another process sends it: that is the loading script.
+A write without the header is as before. So is one under a key that the caller chose, if another process sends it: that is the loading script. Those two stay open. A fourth model went through the ways above, and found no other.
 
 ## Cost
 
@@ -41,3 +41,4 @@ One request for each tenant and client, with the admin token only. One more cond
 ## Tests
 
 `RemadeTenantsTest` over HTTP, `LateWritesOfTenantsTest` for the swap, and `TenantIdsTest` for the client. The three tests that were expected to fail now send the id, and expect `tenant_changed` in place of the first outcome, which the deletion has erased.
+`RerunTest.aRerunUnderItsOwnKeyIsNotSavedInTheNextTenantOfThatName` is expected to fail.

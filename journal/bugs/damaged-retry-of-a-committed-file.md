@@ -1,7 +1,7 @@
 # A damaged retry of a committed upload was told that nothing was written
 
-Names: try19-1
-State: fixed
+Names: try19-1, damaged-retry-of-a-committed-file
+State: open
 
 ## Who found it
 
@@ -21,7 +21,9 @@ And a zstd body that can't be unzipped gets `invalid_csv`, which the client took
 Such a body is read to its end before the 422, if it has a digest or is zstd. The refusal of zstd data that can't be unzipped has `"broken_body": true`.
 The client treats that like `digest_mismatch`: if another attempt is unsettled, the outcome is unknown.
 
-A damaged gzip or plain body without a digest still gets 422, since nothing tells it from another file.
+A later model gave `broken_body` to a retry whose gzip can't be unzipped and that has no digest. The Java client now takes a 422 for the retry of a stream, which has no checksum, as an unknown outcome.
+
+What stays open is a plain body without a digest, from another HTTP client. It gets 422, since it is the very request of somebody who uses the key for another file, and that must be refused.
 
 ## Cost
 
@@ -30,3 +32,4 @@ One more field in an error. A file that is really broken zstd, and whose first r
 ## Test
 
 `GuardHeadersTest.damagedRetryOfACommittedFileIsNotTakenForAnotherFile` and `retryThatCannotBeUnzippedSaysThatItsBodyIsBroken`, and `RetriesTest.retryThatCannotBeUnzippedLeavesTheOutcomeUnknown`. All failed before the fix.
+`GuardHeadersTest.damagedRetryOfAPlainFileWithoutADigestIsNotCalledRefused` is expected to fail.

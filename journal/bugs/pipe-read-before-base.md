@@ -1,6 +1,6 @@
 # An upload from a pipe erased edits that were saved while it ran
 
-Names: conn1-1
+Names: conn1-1, pipe-read-before-base
 State: fixed
 
 ## Who found it
@@ -17,12 +17,14 @@ The command read the pipe's first bytes, or copied all of it, before its first r
 
 ## Fix
 
-Before reading, the client offers a digest that no file has with `same_as`. That is refused, and binds the base to the idempotency key, as an upload that is cut short does. `merge` now takes `same_as` for this. A pipe that may be CSV also has its upload in parts opened first, which is aborted if it turns out to be Parquet. Declaring `base` was dropped, since it changes what happens to earlier edits. A file under 4 MiB is still read for its checksum first, and the offer to save an export as edits still comes before the upload begins.
+Before reading, the client offers a digest that no file has with `same_as`. That is refused, and binds the base to the idempotency key, as an upload that is cut short does. `merge` now takes `same_as` for this. A pipe that may be CSV also has its upload in parts opened first, which is aborted if it turns out to be Parquet. Declaring `base` was dropped, since it changes what happens to earlier edits.
+
+At first a file under 4 MiB was still read before that, and the offer to save an export as edits came first. Another model closed both gaps.
 
 ## Cost
 
-One more request, which the cluster counts as a refused upload, for a pipe or a file of 4 MiB or more. Two public methods, `beginReplace` and `beginMerge`.
+One more request, which the cluster counts as a refused upload, for a pipe, any file on a disk, or 4 MiB or more in memory. So a small file takes two requests, and each writes to the table's pointer. Two public methods, `beginReplace` and `beginMerge`.
 
 ## Test
 
-`UploadTest.anEditThatIsSavedWhileAPipeFillsStays` and `RetriesTest.largeFilesBaseIsFixedUnderItsKeyBeforeItIsRead`.
+`UploadTest.anEditThatIsSavedWhileAPipeFillsStays` and `RetriesTest.largeFilesBaseIsFixedUnderItsKeyBeforeItIsRead`. `ExactnessTest.smallFilesBaseIsFixedOnceBeforeItIsRead`, `RerunTest.theBaseIsFixedBeforeAFileIsComparedWithTheExportThatItIsNamedAfter`, and the small files of `RetryMatrixTest`, which must now keep their base.

@@ -1,6 +1,6 @@
 # A pipe whose writer died at a line's end committed as a whole file
 
-Names: clients-12, siblings-6
+Names: pipe-whose-writer-dies, clients-12, siblings-6
 State: fixed
 
 ## Who found it
@@ -19,13 +19,12 @@ The reader gets the very bytes and end of a whole, shorter file. A pipe carries 
 
 `upload --from 'COMMAND'` runs the writer itself, with `pipefail`, and commits only if it exits with 0. The Java client has `Csv.ofOutput`. A bare pipe that would replace an existing table needs `--expect-rows` or `--whole`.
 
-The Java half of the script `clients-12` still says WRONG, since it passes `process.getInputStream()` to `Csv.of`. The client gets only the stream, from which no exit status can be had.
-Refusing streams that shrink a table would break sound programs, and knowing a process's stream by its class would miss any wrapped one. So that limit stays, and is documented.
+The Java client's `Csv.of(opener)` at first kept the bug, which was called a limit. Another model gave it the same rule: it replaces a table that exists only with `expectRows`, and `Csv.ofWhole` vouches for a stream. That holds for parts too.
 
 ## Cost
 
-A job that pipes into an existing table exits with 2 until it is given one of the three.
+A job that pipes into an existing table exits with 2 until it is given one of the three. A Java program that streams into one is refused until it changes likewise.
 
 ## Test
 
-`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which was expected to fail until now, and `RetriesTest.outputOfACommandIsAFileOnlyIfTheCommandEndsWell`.
+`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which was expected to fail until now, and `RetriesTest.outputOfACommandIsAFileOnlyIfTheCommandEndsWell`. For Java, `ClientOnClusterTest.streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt`.

@@ -19,7 +19,7 @@ public final class Smoke {
         try (Almanac almanac = Almanac.connect(arguments[0], System.getenv("ALMANAC_TOKEN"))) {
             Table table = almanac.table(arguments[1]);
             byte[] csv = "host,team\nweb-1,shop\n".getBytes(StandardCharsets.UTF_8);
-            table.replace(Csv.of(() -> new ByteArrayInputStream(csv)));
+            table.replace(Csv.ofWhole(() -> new ByteArrayInputStream(csv)));
             table.put("web-2", Map.of("team", "café"));
             expect("café", table.get("web-2").row().orElseThrow().get("team"));
 

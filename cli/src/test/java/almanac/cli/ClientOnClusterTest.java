@@ -33,10 +33,12 @@ import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.WriteOptions;
 import almanac.engine.core.Role;
+import almanac.format.bytes.Crcs;
 import almanac.reference.Xxh3Twins;
 import almanac.server.config.NodeConfig;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -172,6 +175,51 @@ class ClientOnClusterTest {
         assertThat(table.replaceIfSame(List.of(file).iterator(), UploadOptions.DEFAULT))
                 .isEmpty();
         assertThat(refusal(() -> table.replace(file, once))).isEqualTo("idempotency_key_reused");
+    }
+
+    @Test
+    void fileThatIsCutIsNotTakenForAnotherWithItsLengthAndChecksum() {
+        Table table = almanac.table("acme", "same-crc");
+        byte[] bytes = IntStream.range(0, 700)
+                .mapToObj(row -> row + "," + "x".repeat(50_000))
+                .collect(Collectors.joining("\n", "id,a\n", "\n"))
+                .getBytes(StandardCharsets.UTF_8);
+        UploadOptions once = UploadOptions.DEFAULT.idempotencyKey("same-crc");
+        table.replace(Csv.of(bytes), once);
+        // Adding the checksum's own polynomial leaves it as it was.
+        byte[] other = bytes.clone();
+        long polynomial = 0x1_05EC_76F1L;
+        for (int at = 0; at < 5; at++) {
+            other[(2 << 20) + at] ^= (byte) (polynomial >> (8 * at));
+        }
+        assertThat(Crcs.of(other, other.length)).isEqualTo(Crcs.of(bytes, bytes.length));
+
+        assertThat(refusal(() -> table.replace(Csv.of(other), once))).isEqualTo("idempotency_key_reused");
+        assertThat(refusal(() -> table.replace(Csv.ofWhole(() -> new ByteArrayInputStream(other)), once)))
+                .isEqualTo("idempotency_key_reused");
+        assertThat(table.replace(Csv.of(bytes), once).version()).isEqualTo(1);
+    }
+
+    @Test
+    void streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt() {
+        Table table = almanac.table("acme", "streamed");
+        Supplier<InputStream> opener = () -> new ByteArrayInputStream("id\na\n".getBytes(StandardCharsets.UTF_8));
+        UploadOptions once = UploadOptions.DEFAULT.idempotencyKey("streamed");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(table.replace(Csv.of(opener), once).version()).isEqualTo(1);
+        }
+
+        assertThat(refusal(() -> table.replace(Csv.of(opener)))).isEqualTo("invalid_request");
+        assertThat(refusal(() -> table.replace(Csv.of(opener), UploadOptions.DEFAULT.asEditsOf(1))))
+                .isEqualTo("invalid_request");
+        assertThat(refusal(() -> table.openUpload(UploadOptions.DEFAULT).putPart(1, Csv.of(opener))))
+                .isEqualTo("invalid_request");
+
+        table.replace(Csv.of(opener), UploadOptions.DEFAULT.dryRun(true));
+        table.openMerge(UploadOptions.DEFAULT).putPart(1, Csv.of(opener));
+        table.merge(Csv.of(opener));
+        table.replace(Csv.of(opener), UploadOptions.DEFAULT.expectRows(1));
+        assertThat(table.replace(Csv.ofWhole(opener)).version()).isEqualTo(4);
     }
 
     @Test

@@ -1,29 +1,43 @@
 package almanac.cli;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.client.Outcome;
 import almanac.client.Table;
+import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which runs of {@code almanac upload} carry on an earlier one, and which are new uploads. */
 @Order(SharedCluster.LAST)
 @ExtendWith(SharedCluster.Resolver.class)
 class RerunTest {
+    private static final String COMMIT = "POST \\S+/(replace|merge|commit)(?!\\S*same_as)";
+
     private final SharedCluster cluster;
     private final Installation almanac;
     private final Path state;
@@ -56,6 +70,156 @@ class RerunTest {
 
         assertThat(upload(first).expect(Exit.OK).err()).contains("committed as version 1", "merged into");
         assertThat(cluster.client().table("acme/own-merge").info().version()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --restart"})
+    void anUploadThatWroteNothingDoesNotMakeTheRerunANewOne(String restart) throws Exception {
+        Table table = cluster.client().table("acme", "outage" + restart.length());
+        String first = table.name() + " rerun-a.csv";
+        loseReply(first);
+        cut(table.name() + " rerun-b.csv" + restart, COMMIT, CutLink.Point.BEFORE_REQUEST)
+                .expect(Exit.OUTCOME_UNKNOWN);
+        table.merge(Csv.of("sku,note\nk1,merged\n"));
+
+        assertThat(versionOf(first)).isEqualTo(1);
+        assertThat(table.info().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aRerunAfterAnUploadThatMayHaveReplacedItAsksWhatIsMeant() throws Exception {
+        String first = "acme/two-lost rerun-a.csv";
+        loseReply(first);
+        loseReply("acme/two-lost rerun-b.csv");
+
+        assertThat(upload(first).expect(Exit.OUTCOME_UNKNOWN).err()).contains("version 1", "--restart");
+        assertThat(versionOf("acme/two-lost rerun-b.csv")).isEqualTo(2);
+        assertThat(versionOf(first)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anotherSizeOfPartsMakesNoNewUpload(boolean isWrittenAgain) throws Exception {
+        String file = "sku,note\n" + rows(40);
+        String command = "acme/resized-" + isWrittenAgain + " rerun-resized.csv --part-size ";
+        almanac.write("rerun-resized.csv", file);
+        loseReply(command + 4);
+        if (isWrittenAgain) {
+            almanac.write("rerun-resized.csv", file);
+        }
+        assertThat(versionOf(command + 1)).isEqualTo(1);
+    }
+
+    @Test
+    void aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome() throws Exception {
+        Table table = cluster.client().table("acme/cut-pipe");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = "acme/cut-pipe --from 'cat rerun-a.csv'";
+        cut(command, "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST).expect(Exit.UNAVAILABLE);
+        table.merge(Csv.of("sku,note\nk9,merged\n"));
+        loseReply(command);
+
+        assertThat(versionOf(command)).isEqualTo(3);
+        assertThat(table.get("k9", 3).row()).isPresent();
+    }
+
+    @Test
+    void theBaseIsFixedBeforeAFileIsComparedWithTheExportThatItIsNamedAfter() throws Exception {
+        Table table = cluster.client().table("acme/offered");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        almanac.write("offered.v1.csv", "sku,note\nk1,a\n");
+        String command = "acme/offered offered.v1.csv --idempotency-key offered";
+        assertThat(cut(command, "POST \\S+dry_run", CutLink.Point.BEFORE_REQUEST)
+                        .exit())
+                .isNotZero();
+        table.merge(Csv.of("sku,note\nk9,merged\n"));
+
+        assertThat(table.get("k9", versionOf(command)).row()).isPresent();
+    }
+
+    @Test
+    void aPipeDoesNotTakeTheKeyOfOneThatIsStillRunning() throws Exception {
+        Table table = cluster.client().table("acme/two-pipes");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        Installation.Running slow = almanac.start(
+                Map.of("XDG_STATE_HOME", state.toString()),
+                "upload acme/two-pipes - --merge < <(until [ -e two-pipes.go ]; do sleep 0.05; done; cat rerun-a.csv)");
+        try {
+            Installation.await("its upload is open", () -> table.uploads().size() == 2);
+            assertThat(upload("acme/two-pipes - --merge < <(cat rerun-b.csv)")
+                            .expect(Exit.OK)
+                            .err())
+                    .doesNotContain("Taking the base");
+        } finally {
+            almanac.write("two-pipes.go", "");
+        }
+        slow.finish().expect(Exit.OK);
+    }
+
+    @Test
+    void aKeyGivesSeveralFilesOneOutcomeWithoutTheStateFolder(@TempDir Path elsewhere) throws Exception {
+        String command = "acme/keyed-files rerun-a.csv rerun-b.csv --idempotency-key night";
+        Map<String, String> fresh = Map.of("XDG_STATE_HOME", elsewhere.toString());
+        loseReply(command);
+        Table table = cluster.client().table("acme/keyed-files");
+        Installation.await("the commit has landed", () -> Outcome.of(table::info) instanceof Outcome.Committed);
+        table.merge(Csv.of("sku,note\nk1,merged\n"));
+        assertThat(almanac.ok(fresh, "upload " + command).out()).contains("version 1");
+
+        almanac.write("rerun-c.csv", "sku,note\nk2,c\n");
+        for (String others : List.of("rerun-a.csv rerun-c.csv", "rerun-a.csv rerun-b.csv rerun-c.csv", "rerun-a.csv")) {
+            assertThat(upload("acme/keyed-files " + others + " --idempotency-key night --json")
+                            .expect(Exit.REFUSED)
+                            .out())
+                    .contains("idempotency_key_reused");
+        }
+        assertThat(table.info().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aFileThatIsAddedToTheFolderDuringTheUploadKeepsItFromCommitting() throws Exception {
+        Files.createDirectory(almanac.home().resolve("growing"));
+        almanac.write("growing/1.csv", "sku,note\nk1,a\n");
+        almanac.write("growing/2.csv", "sku,note\nk2,a\n");
+        assertThat(uploadWhile("acme/growing growing", () -> almanac.write("growing/3.csv", "sku,note\nk3,a\n"))
+                        .expect(Exit.FAILED)
+                        .err())
+                .contains("added to the folder");
+        assertThat(Outcome.of(cluster.client().table("acme/growing")::info)).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --idempotency-key input"})
+    void aFileOnStandardInputThatGrowsIsNotCommitted(String way) throws Exception {
+        almanac.write("input.csv", "sku,note\nk1,a\n");
+        Executable append = () -> Files.writeString(almanac.home().resolve("input.csv"), "k2,a\n", APPEND);
+        assertThat(uploadWhile("acme/input -" + way + " < input.csv", append)
+                        .expect(Exit.FAILED)
+                        .err())
+                .contains("changed while it was being read");
+        assertThat(Outcome.of(cluster.client().table("acme/input")::info)).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    @KnownBug("rerun-without-its-state-folder")
+    void aRerunWithNeitherAKeyNorItsStateFolderCommitsOnce(@TempDir Path elsewhere) throws Exception {
+        loseReply("acme/fresh-container rerun-a.csv");
+        assertThat(almanac.ok(Map.of("XDG_STATE_HOME", elsewhere.toString()), "upload acme/fresh-container rerun-a.csv")
+                        .out())
+                .contains("version 1");
+    }
+
+    @Test
+    @KnownBug("admins-retry-in-the-next-tenant")
+    void aRerunUnderItsOwnKeyIsNotSavedInTheNextTenantOfThatName() throws Exception {
+        String command = "keyed-remade/prices rerun-a.csv --idempotency-key night";
+        try (Almanac admin = cluster.client()) {
+            admin.createTenant("keyed-remade");
+            loseReply(command);
+            admin.deleteTenant("keyed-remade");
+            admin.createTenant("keyed-remade");
+        }
+        assertThat(upload(command).exit()).isNotZero();
     }
 
     @Test
@@ -94,9 +258,7 @@ class RerunTest {
 
     @Test
     void aFileThatIsSentWhileItIsFingerprintedIsKnownByItsBytesToo() throws Exception {
-        String large = IntStream.range(0, 700)
-                .mapToObj(row -> "k" + row + "," + "x".repeat(50_000) + "\n")
-                .collect(Collectors.joining("", "sku,note\n", ""));
+        String large = "sku,note\n" + rows(700);
         almanac.write("rerun-large.csv", large);
         loseReply("acme/fingerprinted rerun-large.csv");
         almanac.write("rerun-large.csv", large);
@@ -133,7 +295,9 @@ class RerunTest {
         loseReply(command);
         Path file;
         try (Stream<Path> files = Files.list(state.resolve("almanac/uploads-2"))) {
-            file = files.filter(path -> !path.endsWith("lock")).findAny().orElseThrow();
+            file = files.filter(path -> !path.endsWith("lock") && !path.endsWith("running"))
+                    .findAny()
+                    .orElseThrow();
         }
         String saved = Files.readString(file);
         String recovered = saved.replaceFirst("\"line\":\"", "$0other");
@@ -162,13 +326,38 @@ class RerunTest {
         assertThat(versionOf(command + " --restart")).isPositive();
     }
 
-    private void loseReply(String arguments) throws Exception {
-        URI node = cluster.nodes().config().node("build-1").url();
-        try (CutLink link =
-                new CutLink(node, "POST \\S+/(replace|merge|commit)(?!\\S*same_as)", CutLink.Point.BEFORE_REPLY)) {
-            upload(arguments + " --token-file data/admin.token --url " + link.url())
-                    .expect(Exit.OUTCOME_UNKNOWN);
+    /** Holds the run at the lock of its state folder, which it takes once it has opened its files. */
+    private Installation.Result uploadWhile(String arguments, Executable change) throws Exception {
+        Path lock = Files.createDirectories(state.resolve("almanac/uploads-2")).resolve("lock");
+        Installation.Running run;
+        try (FileChannel channel = FileChannel.open(lock, CREATE, WRITE);
+                FileLock _ = channel.lock()) {
+            run = almanac.start(Map.of("XDG_STATE_HOME", state.toString()), "upload " + arguments);
+            Pattern waits = Pattern.compile("-> POSIX .*:" + Files.getAttribute(lock, "unix:ino") + " ");
+            Installation.await(
+                    "it waits for the lock",
+                    () -> waits.matcher(Files.readString(Path.of("/proc/locks")))
+                            .find());
+            assertDoesNotThrow(change);
         }
+        return run.finish();
+    }
+
+    private void loseReply(String arguments) throws Exception {
+        cut(arguments, COMMIT, CutLink.Point.BEFORE_REPLY).expect(Exit.OUTCOME_UNKNOWN);
+    }
+
+    private Installation.Result cut(String arguments, String request, CutLink.Point point) throws Exception {
+        URI node = cluster.nodes().config().node("build-1").url();
+        try (CutLink link = new CutLink(node, request, point)) {
+            return upload(arguments + " --token-file data/admin.token --url " + link.url());
+        }
+    }
+
+    private static String rows(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(row -> "k" + row + "," + "x".repeat(50_000) + "\n")
+                .collect(Collectors.joining());
     }
 
     private long versionOf(String arguments) throws Exception {

@@ -227,9 +227,7 @@ class RetryMatrixTest {
 
     /** A write of which the cluster had nothing simply comes after the change. One that had its base must respect it. */
     private static void judgeFirstOutcome(Case test, Table table, Told outcome, State before, State after) {
-        // A pipe that was cut before its end has no content to be known by, so its rerun is a new upload.
-        boolean isNewPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
-        boolean hadBase = !isNewPipe && test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
+        boolean hadBase = test.shape() != Shape.ONE_REQUEST && test.cut() != Cut.BEFORE_ITS_BASE;
         boolean isMerge = test.name().contains("merge");
         boolean meetsMerge = test.change() == Change.MERGE
                 && (hadBase || isMerge || test.name().startsWith("undo"));
@@ -237,7 +235,6 @@ class RetryMatrixTest {
             assertThat(outcome).isEqualTo(behindGate(test, table, hadBase, before));
         } else if (test.change() == Change.NONE
                 || test.change() == Change.EDIT
-                || (isNewPipe && test.change() != Change.DROP)
                 || meetsMerge
                 || (isMerge && test.change() == Change.REPLACE)
                 || (test.change() == Change.REPEAT && (isMerge || test.name().startsWith("undo")))) {
@@ -258,8 +255,10 @@ class RetryMatrixTest {
     /** An upload that is still open passes by the rules of its opening. For the columns, a base is enough. */
     private static Told behindGate(Case test, Table table, boolean hadBase, State before) {
         Told committed = new Told.Committed(before.version() + 1);
+        // A pipe that was cut off keeps its base, but not its parts.
+        boolean isCutPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
         if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*")
-                || (hadBase && test.shape() == Shape.PARTS)) {
+                || (hadBase && test.shape() == Shape.PARTS && !isCutPipe)) {
             return committed;
         }
         if (test.change() == Change.NEW_RULE) {

@@ -97,6 +97,10 @@ final class Call {
         return value > 0 ? option(name, value) : this;
     }
 
+    boolean hasUncheckedFile() {
+        return payload() != null && !headers.containsKey("Content-Digest") && !headers.containsKey("Unencoded-Digest");
+    }
+
     Call header(String name, String value) {
         headers.put(name, ExactText.header(name, value));
         return this;

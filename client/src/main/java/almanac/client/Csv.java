@@ -33,6 +33,16 @@ public final class Csv {
         default long length() throws IOException {
             return forCall().length();
         }
+
+        /** Whether even a few of its bytes may take long to read. */
+        default boolean isOnDisk() {
+            return false;
+        }
+
+        /** Whether its writer may fail without a sign. */
+        default boolean mayEndUnnoticed() {
+            return false;
+        }
     }
 
     private final Origin origin;
@@ -76,6 +86,11 @@ public final class Csv {
             public long length() throws IOException {
                 return Files.size(file);
             }
+
+            @Override
+            public boolean isOnDisk() {
+                return true;
+            }
         });
     }
 
@@ -94,17 +109,32 @@ public final class Csv {
      * {@code file_unreadable}.
      */
     public static Csv ofOutput(ProcessBuilder command) {
-        return of(() -> new CommandOutput(command));
+        return ofWhole(() -> new CommandOutput(command));
     }
 
     /**
-     * A stream that ends early without an exception passes for a whole file, so use {@link #ofOutput} for a process.
+     * A stream whose writer dies ends just like a whole file. So it replaces a table that exists only with
+     * {@link UploadOptions#expectRows}, and is otherwise refused with {@code invalid_request}. See {@link #ofOutput} and {@link #ofWhole}.
      *
      * @param opener gives a new stream of the same bytes for each attempt
      */
     public static Csv of(Supplier<? extends InputStream> opener) {
+        return ofStreams(opener, /* mayEndUnnoticed= */ true);
+    }
+
+    /** As {@link #of(Supplier)}, where you vouch that each stream gives the whole file or throws, as one from an S3 client does. */
+    public static Csv ofWhole(Supplier<? extends InputStream> opener) {
+        return ofStreams(opener, /* mayEndUnnoticed= */ false);
+    }
+
+    private static Csv ofStreams(Supplier<? extends InputStream> opener, boolean mayEndUnnoticed) {
         StreamContent content = new StreamContent(opener);
         return from(new Origin() {
+            @Override
+            public boolean mayEndUnnoticed() {
+                return mayEndUnnoticed;
+            }
+
             @Override
             public Content forCall() {
                 return content.forNextCall();
@@ -180,9 +210,13 @@ public final class Csv {
         return encoding.isEmpty() && content().length() >= KnownFile.LEAST_BYTES;
     }
 
-    /** Whether a pass over it, for a checksum or a digest, holds its request back noticeably. */
+    /** Whether a pass over it, for a checksum or a digest, may hold its request back. */
     boolean isSlowToRead() {
-        return length() >= KnownFile.LEAST_BYTES;
+        return length() >= KnownFile.LEAST_BYTES || origin.isOnDisk();
+    }
+
+    boolean mayEndUnnoticed() {
+        return origin.mayEndUnnoticed();
     }
 
     /** Reads none of the bytes. -1 if it is unknown. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,20 +48,25 @@ final class CutFile {
         if (whole == null) {
             return Optional.empty();
         }
-        int crc32c = whole.crc32c().orElseThrow();
-        Call call = opening(whole, crc32c);
+        String digest;
+        try {
+            digest = FileDigest.ofParts(whole, Collections.emptyIterator());
+        } catch (IOException unreadable) {
+            return Optional.empty();
+        }
+        Call call = opening(whole, digest);
         try {
             Optional<Response> opening = open(call, Cuts.read(whole, 0));
             if (opening.isEmpty() || opening.get().json().has("version")) {
                 return opening.map(outcome -> new UploadResult(outcome.json()));
             }
-            Upload upload = table.upload(opening.get());
+            Upload upload = table.upload(opening.get(), options);
             upload.expectBytes(whole.length());
             try {
                 return Optional.of(commit(upload, partsOf(whole, opening.get().json())));
             } catch (RefusedException | IOException leadsNowhere) {
                 abort(upload);
-                return open(opening(whole, crc32c), new byte[0]).map(outcome -> new UploadResult(outcome.json()));
+                return open(opening(whole, digest), new byte[0]).map(outcome -> new UploadResult(outcome.json()));
             }
         } catch (IOException unreadable) {
             return Optional.empty();
@@ -80,11 +86,12 @@ final class CutFile {
         }
     }
 
-    private Call opening(Content whole, int crc32c) {
+    private Call opening(Content whole, String digest) {
         return options.applyTo(Call.write("POST", table.path() + "/cuts"))
                 .option("mode", merges ? "merge" : null)
                 .option("bytes", whole.length())
-                .option("crc32c", Integer.toUnsignedLong(crc32c));
+                .option("crc32c", Integer.toUnsignedLong(whole.crc32c().orElseThrow()))
+                .option("digest", digest);
     }
 
     /** An open upload, the key's outcome, or neither. With no start, it only asks for that outcome. */

@@ -257,7 +257,7 @@ final class Exchange {
             passOver(attempt.node(), response.problem());
             return null;
         }
-        if (response.isRefusal() && isOfBrokenBody(response)) {
+        if (response.isRefusal() && (isOfBrokenBody(response) || mayBeOfChangedStream(response))) {
             sendBrokenBodyAgain(response.problem());
             return null;
         }
@@ -333,6 +333,13 @@ final class Exchange {
     private static boolean isOfBrokenBody(Response response) {
         return response.problem().code().equals("digest_mismatch")
                 || response.json().at("/error/broken_body").asBoolean(false);
+    }
+
+    /** A stream has no checksum, so the cluster takes a retry that was damaged on its way for another file. */
+    private boolean mayBeOfChangedStream(Response response) {
+        return response.problem().code().equals("idempotency_key_reused")
+                && hasUnsettledAttempt()
+                && call.hasUncheckedFile();
     }
 
     /** Damage from the way says nothing of the idempotency key's outcome, which an earlier call may have given it. */

@@ -210,6 +210,36 @@ public final class Table {
 
     public UploadResult replace(Csv file, UploadOptions options) {
         UploadOptions begun = file.isSlowToRead() ? beginReplace(options) : options;
+        if (file.mayEndUnnoticed() && options.losesWhatIsMissing()) {
+            begun = options.keyed(this::newIdempotencyKey);
+            // The base comes first, so a table that is made later is a conflict. A retry must get its key's outcome,
+            // and the cluster is sure to tell of one only to a request with other options.
+            if (KnownFile.fixBase(transport, path + "/replace", begun.expectRows(1))) {
+                refuseStreamIfExists();
+            }
+        }
+        return replaceBegun(file, begun);
+    }
+
+    /** A stream whose writer dies ends just like a whole file, and the rows that it lacks would be removed. */
+    void refuseStreamIfExists() {
+        try {
+            info();
+        } catch (RefusedException refused) {
+            if (refused.code().equals("table_not_found")) {
+                return;
+            }
+            throw refused;
+        }
+        throw new RefusedException(
+                Problem.of(
+                        0,
+                        "invalid_request",
+                        "A stream can't show that its writer got to the end, so part of a file might replace " + name
+                                + ". Use Csv.ofOutput for a process, or pass expectRows. To trust the stream, use Csv.ofWhole."));
+    }
+
+    private UploadResult replaceBegun(Csv file, UploadOptions begun) {
         Csv pinned = file.pinned();
         Optional<UploadResult> unsent = pinned.isWorthAskingAbout()
                 ? KnownFile.replace(transport, path, List.of(pinned).iterator(), begun)
@@ -234,10 +264,10 @@ public final class Table {
 
     private UploadOptions begin(String verb, UploadOptions options) {
         UploadOptions keyed = options.keyed(this::newIdempotencyKey);
-        if (!options.declaresBase()) {
+        if (!options.hasBase()) {
             KnownFile.fixBase(transport, path + verb, keyed);
         }
-        return keyed;
+        return keyed.begun();
     }
 
     /**
@@ -269,15 +299,17 @@ public final class Table {
 
     /** Opens an upload in parts, and fixes its base. */
     public Upload openUpload(UploadOptions options) {
-        return upload(transport.send(
-                options.applyTo(Call.write("POST", path + "/uploads")).expecting("upload")));
+        Response opening = transport.send(
+                options.applyTo(Call.write("POST", path + "/uploads")).expecting("upload"));
+        return upload(opening, options);
     }
 
-    Upload upload(Response opening) {
+    Upload upload(Response opening, UploadOptions options) {
         return upload(
                 opening.json().required("upload").asString(),
                 transport.crewOf(opening),
-                opening.builders().size());
+                opening.builders().size(),
+                options.losesWhatIsMissing());
     }
 
     /** The open uploads, and the last 20 that have ended within a day, refused ones too. The newest comes first. */
@@ -288,11 +320,12 @@ public final class Table {
 
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
-        return upload(id, null, 1);
+        return upload(id, null, 1, /* losesWhatIsMissing= */ true);
     }
 
-    private Upload upload(String id, @Nullable Crew crew, int builders) {
-        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id), crew, builders);
+    private Upload upload(String id, @Nullable Crew crew, int builders, boolean losesWhatIsMissing) {
+        return new Upload(
+                transport, this, id, path + "/uploads/" + Call.segment(id), crew, builders, losesWhatIsMissing);
     }
 
     /** A missing row is no error: its {@link RowReply#row()} is empty. */

@@ -30,12 +30,23 @@ public final class Upload {
     private final @Nullable Crew crew;
     private final int builders;
 
+    /** Also true if the options are unknown. */
+    private final boolean losesWhatIsMissing;
+
     /** Parts that all share the link end together, and the store has nothing to do until then. */
     private final Semaphore leaving;
 
     private volatile long expectedBytes;
 
-    Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew, int builders) {
+    Upload(
+            Transport transport,
+            Table table,
+            String id,
+            String path,
+            @Nullable Crew crew,
+            int builders,
+            boolean losesWhatIsMissing) {
+        this.losesWhatIsMissing = losesWhatIsMissing;
         this.builders = builders;
         this.leaving = new Semaphore(Math.max(FEWEST_LEAVING, LEAVING_A_BUILDER * builders), /* fair= */ true);
         this.crew = crew;
@@ -69,6 +80,14 @@ public final class Upload {
      * uncompressed CSV leave a few at a time, in the order of the calls.
      */
     public JsonTree putPart(int number, Csv part) {
+        return putPart(number, part, WriteOptions.DEFAULT);
+    }
+
+    /** @param options under an idempotency key, a repeat is refused unless it has the same bytes, even after the upload's end */
+    public JsonTree putPart(int number, Csv part, WriteOptions options) {
+        if (part.mayEndUnnoticed() && losesWhatIsMissing && status().base() > 0) {
+            table.refuseStreamIfExists();
+        }
         long length = part.length();
         // A stream may wait for another, and a compressed file for the one thread that unpacks it.
         AtomicBoolean hasTurn = new AtomicBoolean(length >= 0 && part.cuttable() != null && awaitTurn());
@@ -83,7 +102,8 @@ public final class Upload {
             }
         }));
         try {
-            Call call = Call.write("PUT", path + "/parts/" + number).sharedBy(crew, length);
+            Call call = options.applyTo(Call.write("PUT", path + "/parts/" + number))
+                    .sharedBy(crew, length);
             if (expectedBytes > 0) {
                 call.header("Almanac-Upload-Bytes", Long.toString(expectedBytes));
             }
@@ -111,7 +131,11 @@ public final class Upload {
 
     /** Returns as soon as the commit is accepted. The upload then ends without the client; see {@link #await}. */
     public void startCommit(int parts) {
-        transport.json(commitCall(parts).option("wait", false), "upload");
+        startCommit(parts, WriteOptions.DEFAULT);
+    }
+
+    public void startCommit(int parts, WriteOptions options) {
+        transport.json(options.applyTo(commitCall(parts)).option("wait", false), "upload");
     }
 
     /**

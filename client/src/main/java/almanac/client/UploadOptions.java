@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /** The options of an upload or a restore. Immutable: start from {@link #DEFAULT}. */
 public final class UploadOptions {
-    public static final UploadOptions DEFAULT = new UploadOptions(Map.of(), WriteOptions.DEFAULT);
+    public static final UploadOptions DEFAULT = new UploadOptions(Map.of(), WriteOptions.DEFAULT, false);
 
     /** What to do about edits that are committed after the base. */
     public enum OnConflict {
@@ -27,18 +27,22 @@ public final class UploadOptions {
     private final Map<String, List<String>> query;
     private final WriteOptions write;
 
-    private UploadOptions(Map<String, List<String>> query, WriteOptions write) {
+    /** Whether the key is known to hold a base. */
+    private final boolean isBegun;
+
+    private UploadOptions(Map<String, List<String>> query, WriteOptions write, boolean isBegun) {
         this.query = query;
         this.write = write;
+        this.isBegun = isBegun;
     }
 
     public UploadOptions idempotencyKey(String key) {
-        return new UploadOptions(query, write.idempotencyKey(key));
+        return new UploadOptions(query, write.idempotencyKey(key), false);
     }
 
     /** As {@link WriteOptions#actor}. */
     public UploadOptions actor(String person) {
-        return new UploadOptions(query, write.actor(person));
+        return new UploadOptions(query, write.actor(person), isBegun);
     }
 
     /** The key column of a new table. The default is the first. */
@@ -85,7 +89,7 @@ public final class UploadOptions {
 
     /** As {@link WriteOptions#abandonHistory}, for an upload that overwrites a damaged table's edits, or makes a dropped one anew. */
     public UploadOptions abandonHistory(boolean abandon) {
-        return new UploadOptions(query, write.abandonHistory(abandon));
+        return new UploadOptions(query, write.abandonHistory(abandon), isBegun);
     }
 
     /** Who wins where the file has a new value for a place that an earlier edit holds. The default is the table's. */
@@ -217,11 +221,22 @@ public final class UploadOptions {
     private UploadOptions withAll(String option, List<String> values) {
         Map<String, List<String>> more = new TreeMap<>(query);
         more.put(option, values);
-        return new UploadOptions(more, write);
+        return new UploadOptions(more, write, isBegun);
     }
 
-    boolean declaresBase() {
-        return query.containsKey("base");
+    boolean hasBase() {
+        return isBegun || query.containsKey("base");
+    }
+
+    UploadOptions begun() {
+        return new UploadOptions(query, write, true);
+    }
+
+    /** Whether a file that was cut short would take rows out of the table. */
+    boolean losesWhatIsMissing() {
+        return !query.containsKey("expect_rows")
+                && !List.of("merge").equals(query.get("mode"))
+                && !List.of("true").equals(query.get("dry_run"));
     }
 
     /** With a key of their own unless they have one, for an upload that takes more than one call. */

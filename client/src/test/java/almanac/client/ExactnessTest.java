@@ -81,7 +81,7 @@ class ExactnessTest {
         table.replace(Csv.of("123456789"));
         table.replace(Csv.of(List.of(UTF_8.encode("01234").position(1), UTF_8.encode(""), UTF_8.encode("56789"))));
         table.replace(Csv.of(Files.writeString(folder.resolve("file"), "123456789")));
-        assertThat(node.requests).hasSize(3).allSatisfy(request -> {
+        assertThat(sendings()).hasSize(3).allSatisfy(request -> {
             assertThat(request.body()).isEqualTo("123456789");
             assertThat(request.headers().getFirst("Content-Digest")).isEqualTo("crc32c=:4waSgw==:");
         });
@@ -127,7 +127,7 @@ class ExactnessTest {
             });
             assertRefused("file_changed", () -> table.replace(csv));
         }
-        assertThat(node.requests).isEmpty();
+        assertThat(sendings()).isEmpty();
     }
 
     @Test
@@ -136,19 +136,34 @@ class ExactnessTest {
         Csv csv = Csv.of(file);
         Files.writeString(file, FILE);
         table.replace(csv);
-        assertThat(node.requests).extracting(Request::body).containsExactly(FILE);
+        assertThat(sendings()).extracting(Request::body).containsExactly(FILE);
+    }
+
+    @Test
+    void smallFilesBaseIsFixedOnceBeforeItIsRead(@TempDir Path folder) throws IOException {
+        Csv file = Csv.of(Files.writeString(folder.resolve("file"), "a"));
+        table.replace(file);
+        table.merge(file, table.beginMerge(UploadOptions.DEFAULT));
+        assertThat(node.requests).extracting(Request::body).containsExactly("", "a", "", "a");
+    }
+
+    /** Without the requests that only fix a base. */
+    private List<Request> sendings() {
+        return node.requests.stream()
+                .filter(request -> !request.target().endsWith("same_as=" + "0".repeat(64)))
+                .toList();
     }
 
     @Test
     void readOfNoBytesIsNotTheEnd() {
-        table.replace(Csv.of(() -> stumbling(false)));
+        table.replace(Csv.ofWhole(() -> stumbling(false)));
         assertThat(node.requests).extracting(Request::body).containsExactly(FILE);
     }
 
     @Test
     void remainderOfAUsedStreamIsNeverSentAsTheFile() {
         InputStream once = stumbling(true);
-        Csv csv = Csv.of(() -> new BufferedInputStream(once));
+        Csv csv = Csv.ofWhole(() -> new BufferedInputStream(once));
         assertRefused("file_changed", () -> table.replace(csv));
         assertRefused("file_changed", () -> table.replace(csv));
         assertThat(node.requests).isEmpty();
@@ -158,7 +173,7 @@ class ExactnessTest {
     void streamThatIsUsedUpLeavesTheOutcomeOfItsWholeAttemptUnknown() {
         first.add(Answer.HANG_UP);
         InputStream once = new ByteArrayInputStream(FILE.getBytes(UTF_8));
-        Csv csv = Csv.of(() -> once);
+        Csv csv = Csv.ofWhole(() -> once);
         assertThatThrownBy(() -> table.replace(csv))
                 .isInstanceOf(OutcomeUnknownException.class)
                 .hasMessageContaining("stream");
@@ -170,7 +185,7 @@ class ExactnessTest {
     void freshStreamsAreRetriedAndMayDifferBetweenCalls() {
         first.add(Answer.HANG_UP);
         Queue<String> files = new ConcurrentLinkedQueue<>(List.of(FILE, FILE, "other\n"));
-        Csv csv = Csv.of(() -> new ByteArrayInputStream(files.remove().getBytes(UTF_8)));
+        Csv csv = Csv.ofWhole(() -> new ByteArrayInputStream(files.remove().getBytes(UTF_8)));
         table.replace(csv);
         table.replace(csv);
         assertThat(node.requests).extracting(Request::body).containsExactly(FILE, FILE, "other\n");

@@ -230,6 +230,13 @@ class RetriesTest {
     }
 
     @Test
+    void retryOfAStreamThatIsTakenForAnotherFileLeavesTheOutcomeUnknown() {
+        Table table = answering(PATIENT, Answer.HANG_UP, Answer.error(422, "idempotency_key_reused"));
+        Csv stream = Csv.ofWhole(() -> new ByteArrayInputStream(new byte[9])).parquet();
+        assertThatThrownBy(() -> table.replace(stream)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
     void damagedFileIsSentAgain() {
         Table table = answering(PATIENT, Answer.error(400, "digest_mismatch"), Answer.error(409, "conflict"));
         assertThat(catchThrowableOfType(RefusedException.class, () -> table.replace(Csv.of("k\na\n"), SECOND_RUN))
@@ -397,17 +404,18 @@ class RetriesTest {
     @Test
     void fileThatFailsMidwayIsNeverUploadedAsIfWhole() {
         Table table = answering(PATIENT.withDeadline(Duration.ofMillis(1)), SAVED);
-        Csv broken = Csv.of(() -> new SequenceInputStream(new ByteArrayInputStream(new byte[100]), new InputStream() {
-            @Override
-            public int read() throws IOException {
-                throw new IOException("bad sector");
-            }
+        Csv broken =
+                Csv.ofWhole(() -> new SequenceInputStream(new ByteArrayInputStream(new byte[100]), new InputStream() {
+                    @Override
+                    public int read() throws IOException {
+                        throw new IOException("bad sector");
+                    }
 
-            @Override
-            public int read(byte[] bytes, int offset, int length) throws IOException {
-                return read();
-            }
-        }));
+                    @Override
+                    public int read(byte[] bytes, int offset, int length) throws IOException {
+                        return read();
+                    }
+                }));
 
         assertThatThrownBy(() -> table.replace(broken))
                 .isInstanceOf(OutcomeUnknownException.class)
@@ -419,7 +427,7 @@ class RetriesTest {
     @Test
     void streamThatFailedNeverEndsHoweverOftenItIsAskedForMore() {
         for (Exception failure : List.of(new IOException("bad sector"), new IllegalStateException("bad sector"))) {
-            Csv broken = Csv.of(() -> new InputStream() {
+            Csv broken = Csv.ofWhole(() -> new InputStream() {
                 private int reads;
 
                 @Override

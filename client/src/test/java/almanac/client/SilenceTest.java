@@ -69,7 +69,7 @@ class SilenceTest extends FakeCluster {
         String file = randomFile();
         behind(request -> isQuestion(request) ? NOWHERE : SAVED);
         ignoreFirstWrite();
-        prices.replace(Csv.of(() -> new ByteArrayInputStream(file.getBytes(UTF_8))));
+        prices.replace(Csv.ofWhole(() -> new ByteArrayInputStream(file.getBytes(UTF_8))));
         assertThat(writes()).map(request -> request.body().equals(file)).containsExactly(true);
     }
 
@@ -78,7 +78,7 @@ class SilenceTest extends FakeCluster {
         InputStream once = new ByteArrayInputStream(randomFile().getBytes(UTF_8));
         behind(request -> isQuestion(request) ? NOWHERE : SAVED);
         ignoreFirstWrite();
-        assertThatThrownBy(() -> prices.replace(Csv.of(() -> once)))
+        assertThatThrownBy(() -> prices.replace(Csv.ofWhole(() -> once)))
                 .isInstanceOfSatisfying(
                         RefusedException.class, e -> assertThat(e.code()).isEqualTo("file_changed"));
         assertThat(writes()).isEmpty();
@@ -89,7 +89,7 @@ class SilenceTest extends FakeCluster {
         // Unlike the stream within it, this one fails once it is closed.
         InputStream once = new BufferedInputStream(new ByteArrayInputStream("k\na\n".getBytes(UTF_8)));
         behind(request -> isQuestion(request) ? NOWHERE : Answer.STALL);
-        assertThatThrownBy(() -> prices.replace(Csv.of(() -> once)))
+        assertThatThrownBy(() -> prices.replace(Csv.ofWhole(() -> once)))
                 .isInstanceOfSatisfying(
                         OutcomeUnknownException.class, e -> assertThat(e.code()).isEqualTo("file_changed"));
         assertThat(writes()).hasSize(1);

@@ -5,6 +5,7 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.client.ClusterInfo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +48,15 @@ final class Bookmark {
         this.output = output;
         long windowSeconds = cluster.idempotencyWindow().toSeconds();
         this.upload = new Unsettled(
-                newKey, cluster.id(), cluster.line(), System.currentTimeMillis(), windowSeconds, build, command, null);
+                newKey,
+                cluster.id(),
+                cluster.line(),
+                System.currentTimeMillis(),
+                windowSeconds,
+                build,
+                command,
+                null,
+                null);
     }
 
     /** Finds or saves the key, as far as that can be done without reading the content. */
@@ -56,7 +65,9 @@ final class Bookmark {
             return;
         }
         List<Unsettled> all = readable();
-        if (upload.command().stamp() != null && sameCommandIn(all) == null) {
+        if (upload.command().stamp() == null) {
+            all = save(this::enterPipe);
+        } else if (sameCommandIn(all) == null) {
             // Of two runs that start at once, the second finds the first here.
             all = save(uploads -> {
                 if (sameCommandIn(uploads) == null) {
@@ -97,7 +108,6 @@ final class Bookmark {
         });
     }
 
-    /** What this upload would have superseded counts again. */
     void endUnwritten() {
         tidy(uploads -> uploads.removeIf(this::isOwn));
     }
@@ -107,6 +117,34 @@ final class Bookmark {
         if (knowsContent() && positionIn(file.read()) < 0) {
             save(this::enter);
         }
+    }
+
+    /** For a pipe that brought no file. A base that an earlier run has left it stays for the next. */
+    void endUnsent() {
+        if (!isOneRequest() && !isRerun) {
+            endUnwritten();
+        }
+    }
+
+    /** The later uploads without an outcome that, if one was committed, make this command a new upload. */
+    List<Unsettled> possibleSuccessors() throws IOException {
+        if (!isRerun) {
+            return List.of();
+        }
+        List<Unsettled> all = file.read();
+        return all.stream()
+                .skip(positionIn(all) + 1L)
+                .filter(later -> positionIn(all) >= 0 && later.supersedes(upload))
+                .toList();
+    }
+
+    /** That of the first run, whose parts a rerun must cut alike. */
+    int partBytes() {
+        return TypedOptions.partMegabytes(upload.command().options()) << 20;
+    }
+
+    boolean isOneRequest() {
+        return Boolean.TRUE.equals(upload.isOneRequest());
     }
 
     String key() {
@@ -129,6 +167,10 @@ final class Bookmark {
     /** Whether the same command, without {@code --restart}, will have this key. */
     boolean isFoundAgain() {
         return isSaved && (use == Use.CARRY_ON || use == Use.RESTART);
+    }
+
+    boolean hasGivenKey() {
+        return use == Use.GIVEN_KEY;
     }
 
     boolean isOfDryRun() {
@@ -179,7 +221,7 @@ final class Bookmark {
     }
 
     private List<Unsettled> alikeIn(List<Unsettled> uploads) {
-        return standing(uploads).stream()
+        return uploads.stream()
                 .filter(other -> use == Use.CARRY_ON && isAlike(other))
                 .toList();
     }
@@ -188,22 +230,51 @@ final class Bookmark {
         return !isOwn(other) && other.isOf(cluster.id()) && other.command().mayBe(upload.command());
     }
 
-    private static List<Unsettled> standing(List<Unsettled> uploads) {
-        return IntStream.range(0, uploads.size())
-                .filter(at -> uploads.stream().skip(at + 1L).noneMatch(later -> later.supersedes(uploads.get(at))))
-                .mapToObj(uploads::get)
-                .toList();
+    /**
+     * A pipe that was cut off has no content to be known by, and has committed nothing. The next run of its command takes its key, for
+     * the sake of the base.
+     */
+    private void enterPipe(List<Unsettled> uploads) {
+        try {
+            for (Unsettled other : alikeIn(uploads)) {
+                if (other.content() == null
+                        && other.command().hasOriginOf(upload.command())
+                        && !other.mayBeForgottenBy(cluster)
+                        && UnsettledFile.tryToHold(other.key())) {
+                    output.remark("Taking the base of the run at " + other.begun() + ", which was cut off.");
+                    upload = other.inOneRequest();
+                    enter(uploads);
+                    return;
+                }
+            }
+            var _ = UnsettledFile.tryToHold(upload.key());
+            enter(uploads);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
+    /** Until this upload is known to be committed, it ends no record that another command may need. */
     private void enter(List<Unsettled> uploads) {
+        uploads.removeIf(other -> isAlike(other) && givesWay(other));
         int own = positionIn(uploads);
         if (own >= 0) {
             uploads.set(own, upload);
-            return;
+        } else {
+            uploads.add(upload);
         }
-        uploads.retainAll(standing(uploads));
-        uploads.removeIf(other -> isAlike(other) && (use == Use.RESTART || other.content() == null));
-        uploads.add(upload);
+    }
+
+    private boolean givesWay(Unsettled alike) {
+        if (alike.content() != null) {
+            return use == Use.RESTART
+                    && (alike.command().isSurely(upload.command())
+                            || alike.content().equals(upload.content()));
+        }
+        // A file that was written anew can't be the one that was begun.
+        return alike.mayBeForgottenBy(cluster)
+                || (alike.command().hasOriginOf(upload.command())
+                        && (use == Use.RESTART || alike.command().stamp() != null));
     }
 
     private int positionIn(List<Unsettled> uploads) {
@@ -222,7 +293,7 @@ final class Bookmark {
     private List<Unsettled> save(Consumer<List<Unsettled>> change) throws IOException {
         try {
             return use == Use.NONE ? List.of() : file.change(change);
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             if (isSaved) {
                 output.remark(
                         "This upload won't be able to resume: can't write " + file.path() + ". Set XDG_STATE_HOME.");

@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Takes one run of an upload to its key's outcome. Every run does the same, whether it is the first or not:
  *
  * <ol>
- *   <li>It has the cluster fix the base under the {@link Bookmark}'s key, before any slow reading.
+ *   <li>It has the cluster fix the base under the {@link Bookmark}'s key, before any reading.
  *   <li>It saves the content's fingerprint, and takes an earlier run's key if that had the same. If no earlier run can have, it sends parts meanwhile.
  *   <li>It sends what the cluster lacks, and asks for the commit.
  *   <li>It reports the outcome that the cluster has recorded. Nothing else ends the bookmark.
@@ -35,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class Delivery {
     /** A pipe's base is fixed for both ways before its first bytes choose one, and each way needs a key. */
-    private static final String OF_PARTS = "-parts";
+    static final String OF_PARTS = "-parts";
 
     interface Way {
         Outcome<UploadResult> go() throws IOException, InterruptedException;
@@ -46,17 +46,22 @@ final class Delivery {
     private final Progress progress;
     private final TableName table;
 
+    /** Throws if a folder no longer has the files that it had. */
+    private final InParts.Step requireSameFiles;
+
     private @Nullable Upload opened;
 
     /** Why this run gave its upload up, which says more than the abort that the cluster has recorded. */
     private @Nullable Failure obstacle;
 
     private boolean hasAskedToCommit;
+    private boolean hasSentAll;
 
     /** Saves the fingerprint of files whose parts are being sent. */
     private @Nullable CompletableFuture<?> identifying;
 
-    Delivery(TableName table, Bookmark bookmark, Output output, Progress progress) {
+    Delivery(TableName table, Bookmark bookmark, Output output, Progress progress, InParts.Step requireSameFiles) {
+        this.requireSameFiles = requireSameFiles;
         this.bookmark = bookmark;
         this.output = output;
         this.progress = progress;
@@ -84,16 +89,51 @@ final class Delivery {
         };
     }
 
-    Outcome<UploadResult> inOneRequest(Transfer file) throws IOException {
-        if (!bookmark.knowsContent()) {
-            if (file.isSlowToRead()) {
-                beforeReading(() -> file.fixBase(bookmark.key()));
+    Outcome<UploadResult> ofFile(Transfer file, boolean mayGoInParts) throws IOException, InterruptedException {
+        if (bookmark.awaitsContent()) {
+            // The way depends on the size of the parts, and that on whose bytes these are.
+            beforeReading(() -> file.fixBase(bookmark.key()));
+            if (mayGoInParts && file.fillsSeveralParts()) {
+                beforeReading(() -> open(file));
             }
             identify(file);
         }
+        return mayGoInParts && file.fillsSeveralParts() && file.isCsv() ? inParts(file) : inOneRequest(file);
+    }
+
+    private Outcome<UploadResult> inOneRequest(Transfer file) throws IOException {
+        if (!bookmark.knowsContent()) {
+            beforeReading(() -> file.fixBase(bookmark.key()));
+            identify(file);
+        }
         discardOpened();
+        file.fixBase(bookmark.key());
+        requireSameFiles.run();
         hasAskedToCommit = true;
         return new Outcome.Committed<>(file.inOneRequest(bookmark.key()));
+    }
+
+    /**
+     * The user holds the key, so the bookmark can't tell whether it comes back with the same files. The cluster does: all parts are sent
+     * again, and they and the commit have keys that follow from the upload.
+     */
+    Outcome<UploadResult> underGivenKey(ManyFiles files) throws IOException, InterruptedException {
+        Upload upload = files.open(bookmark.key());
+        opened = upload;
+        identify(files);
+        Outcome<UploadResult> outcome = finish(files, upload);
+        if (outcome instanceof Outcome.Committed && !hasSentAll) {
+            try {
+                files.requireToBeThoseOf(upload);
+            } catch (Failure failure) {
+                if (!failure.error().path("code").asString("").equals("idempotency_key_reused")) {
+                    throw new Failure(Exit.UNAVAILABLE, failure.error()).underGivenKey(bookmark.key());
+                }
+                bookmark.endUnwritten();
+                throw failure;
+            }
+        }
+        return outcome;
     }
 
     Outcome<UploadResult> inParts(InParts files) throws IOException, InterruptedException {
@@ -114,19 +154,17 @@ final class Delivery {
     /** @param guard throws if the pipe may not be trusted. It runs once the base is fixed, so that what it saw still holds */
     Outcome<UploadResult> fromPipe(Transfer pipe, boolean mayGoInParts, Runnable guard)
             throws IOException, InterruptedException {
-        if (!mayGoInParts || !pipe.isFormatGiven()) {
-            beforeReading(() -> pipe.fixBase(bookmark.key()));
-        }
-        if (mayGoInParts) {
+        beforeReading(() -> pipe.fixBase(bookmark.key()));
+        if (mayGoInParts && !bookmark.isOneRequest()) {
             beforeReading(() -> open(pipe));
         }
-        boolean goesInParts;
+        boolean isCuttable;
         try {
             if (!bookmark.awaitsContent()) {
                 guard.run();
             }
-            goesInParts = mayGoInParts && pipe.isCsv();
-            if (!goesInParts || bookmark.awaitsContent()) {
+            isCuttable = mayGoInParts && pipe.isCsv();
+            if (!isCuttable || bookmark.isOneRequest() || bookmark.awaitsContent()) {
                 boolean isGuarded = !bookmark.awaitsContent();
                 pipe.spool();
                 if (!identify(pipe) && !isGuarded) {
@@ -135,9 +173,10 @@ final class Delivery {
             }
         } catch (Failure | IOException unsent) {
             discardOpened();
+            bookmark.endUnsent();
             throw unsent;
         }
-        return goesInParts ? finish(pipe, open(pipe)) : inOneRequest(pipe);
+        return isCuttable && !bookmark.isOneRequest() ? finish(pipe, open(pipe)) : inOneRequest(pipe);
     }
 
     /** A refusal may be the work of an earlier run's commit, so it waits until the content has told. The key keeps it. */
@@ -184,6 +223,7 @@ final class Delivery {
         if (!bookmark.knowsContent()) {
             identify(files);
         }
+        requireSameFiles.run();
         hasAskedToCommit = true;
     }
 
@@ -256,7 +296,8 @@ final class Delivery {
         }
         int parts = files.sendParts(upload, part -> !saved.contains(part));
         prepareToCommit(files);
-        upload.startCommit(parts);
+        files.startCommit(upload, parts);
+        hasSentAll = true;
     }
 
     private void giveUp(Upload upload, Failure why) {
@@ -294,7 +335,7 @@ final class Delivery {
             boolean isKeyEnough = opened == null && hasAskedToCommit;
             return new Failure(exit, isKeyEnough ? error.put("idempotency_key", bookmark.key()) : error);
         }
-        return opened == null
+        return opened == null || bookmark.hasGivenKey()
                 ? new Failure(Exit.UNAVAILABLE, errorOf(cause, "")).underGivenKey(bookmark.key())
                 : new Failure(
                         exit,

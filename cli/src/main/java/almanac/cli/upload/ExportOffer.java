@@ -43,7 +43,7 @@ final class ExportOffer {
     }
 
     /** The version, if the user agrees to save the file as edits of it. Throws if they don't want it to replace the table either. */
-    OptionalLong make(Output output, boolean mayAsk) throws IOException {
+    OptionalLong make(Output output, boolean mayAsk, Runnable beforeReading) throws IOException {
         OptionalLong named = versionInName();
         if (named.isEmpty()) {
             return named;
@@ -53,6 +53,7 @@ final class ExportOffer {
         if (sources.includeAnotherTable()) {
             return OptionalLong.empty();
         }
+        beforeReading.run();
         Console terminal = mayAsk ? terminal() : null;
         if (source.sizeBytes() <= MAX_BYTES && isMostly(version)) {
             boolean isOwn = sources.includeThisTable();

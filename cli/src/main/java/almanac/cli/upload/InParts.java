@@ -30,6 +30,8 @@ interface InParts {
     /** Sends the parts that the cluster lacks, and returns how many there are in all. */
     int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException;
 
+    void startCommit(Upload upload, int parts);
+
     /** The upload's refusal in terms of the user's own files. */
     Failure explain(RefusedException refused) throws IOException;
 }

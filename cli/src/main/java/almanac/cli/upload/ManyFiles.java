@@ -11,6 +11,7 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
+import almanac.client.WriteOptions;
 import almanac.engine.core.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ final class ManyFiles implements InParts {
     private final Table table;
     private final FileOptions options;
     private final @Nullable Integer parallel;
+    private final boolean isKeyed;
     private final Progress progress;
     private final Meter meter = new Meter();
     private final CompletableFuture<@Nullable Void> firstEnded = new CompletableFuture<>();
@@ -45,8 +47,16 @@ final class ManyFiles implements InParts {
     private final List<Csv> bodies = new ArrayList<>();
     private final List<Long> sizes = new ArrayList<>();
 
-    ManyFiles(Table table, List<Path> files, FileOptions options, @Nullable Integer parallel, Progress progress)
+    /** @param isKeyed whether the parts and the commit have keys, by which the cluster tells a repeat from other files */
+    ManyFiles(
+            Table table,
+            List<Path> files,
+            FileOptions options,
+            @Nullable Integer parallel,
+            boolean isKeyed,
+            Progress progress)
             throws IOException {
+        this.isKeyed = isKeyed;
         this.table = table;
         this.options = options;
         this.parallel = parallel;
@@ -76,6 +86,14 @@ final class ManyFiles implements InParts {
                     Exit.USAGE, "an upload has at most " + Limits.UPLOAD_PARTS + " files. Export larger ones");
         }
         return files;
+    }
+
+    /** An export that is still at work adds files, and the table would lack their rows. */
+    static void requireSameListing(List<Path> given, List<Path> files) throws IOException {
+        if (!expand(given).equals(files)) {
+            throw new IOException(
+                    "files were added to the folder, or removed, while it was being read. Upload it once it is complete");
+        }
     }
 
     /** What changes with any of the files. */
@@ -123,10 +141,29 @@ final class ManyFiles implements InParts {
                 return null;
             }
             int number = numbers.next();
-            return () -> send(upload, number, needed.test(number));
+            return () -> send(upload, number, isKeyed || needed.test(number));
         });
         requireUnchanged();
         return bodies.size();
+    }
+
+    @Override
+    public void startCommit(Upload upload, int parts) {
+        upload.startCommit(parts, keyOf(upload, "commit"));
+    }
+
+    /** Throws unless the upload, which has ended, was of these very files. */
+    void requireToBeThoseOf(Upload upload) throws InterruptedException {
+        try {
+            startCommit(upload, bodies.size());
+            sendParts(upload, _ -> true);
+        } catch (RefusedException | IOException thrown) {
+            throw Failure.explain(thrown).orElseThrow();
+        }
+    }
+
+    private WriteOptions keyOf(Upload upload, String step) {
+        return isKeyed ? WriteOptions.DEFAULT.idempotencyKey(upload.id() + "-" + step) : WriteOptions.DEFAULT;
     }
 
     @Override
@@ -160,11 +197,15 @@ final class ManyFiles implements InParts {
 
     /** The first file gives a new table its key. One that was refused before that was known is sent again. */
     private void put(Upload upload, int number) throws IOException {
+        if (isKeyed && number > 1) {
+            // That refusal would stay the outcome of its key.
+            firstEnded.join();
+        }
         sources.get(number - 1).requireUnchanged();
         try {
-            upload.putPart(number, bodies.get(number - 1));
+            upload.putPart(number, bodies.get(number - 1), keyOf(upload, "part-" + number));
         } catch (RefusedException refused) {
-            if (!Failure.errorOf(refused).has("needs_part")) {
+            if (isKeyed || !Failure.errorOf(refused).has("needs_part")) {
                 throw refused;
             }
             firstEnded.join();

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Source implements AutoCloseable {
     private static final int MAGIC_BYTES = 5;
 
+    private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
+
     private final String name;
     private final @Nullable FileFormat givenFormat;
     private final boolean mayEndUnnoticed;
@@ -34,6 +36,9 @@ final class Source implements AutoCloseable {
     private PushbackInputStream stream;
     private @Nullable Path file;
     private Optional<String> stamp;
+
+    /** Of standard input, if that is a file. It is read like a pipe, but may change like any file. */
+    private Optional<String> inputStamp = Optional.empty();
 
     private Source(
             String name,
@@ -54,7 +59,10 @@ final class Source implements AutoCloseable {
 
     static Source open(Path path, @Nullable FileFormat format) throws IOException {
         if (path.toString().equals("-")) {
-            return new Source("standard input", System.in, null, format, !Files.isRegularFile(Path.of("/dev/stdin")));
+            boolean isFile = Files.isRegularFile(STANDARD_INPUT);
+            Source input = new Source("standard input", System.in, null, format, !isFile);
+            input.inputStamp = stampOf(isFile ? STANDARD_INPUT : null);
+            return input;
         }
         boolean isFile = Files.isRegularFile(path);
         return new Source(path.toString(), Files.newInputStream(path), isFile ? path : null, format, !isFile);
@@ -78,6 +86,8 @@ final class Source implements AutoCloseable {
         copy.toFile().deleteOnExit();
         try (FileOutputStream sink = new FileOutputStream(copy.toFile())) {
             stream.transferTo(sink);
+            requireUnchanged();
+            inputStamp = Optional.empty();
             try {
                 // Only a sync tells of a write that the disk lost, and the request's digest is of what the disk gives
                 // back.
@@ -101,6 +111,7 @@ final class Source implements AutoCloseable {
         }
         if (file == null) {
             stream.transferTo(OutputStream.nullOutputStream());
+            requireUnchanged();
         }
         return piped.getValue();
     }
@@ -183,7 +194,8 @@ final class Source implements AutoCloseable {
 
     /** A file that was written to while it was read may be half old and half new, or cut short. */
     void requireUnchanged() throws IOException {
-        if (!stampOf(file).equals(stamp)) {
+        if (!stampOf(file).equals(stamp)
+                || (inputStamp.isPresent() && !stampOf(STANDARD_INPUT).equals(inputStamp))) {
             throw new IOException(name + " changed while it was being read. Upload it once it is complete");
         }
     }

@@ -19,6 +19,7 @@ import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,15 +35,22 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Sends one source: in one request, or cut into parts. */
 final class Transfer implements InParts {
-    /** @param parallel null leaves it to the cluster's size */
-    record Pace(int partBytes, @Nullable Integer parallel) {
+    /**
+     * @param partSize in bytes. It may change when the content turns out to be an earlier run's
+     * @param parallel null leaves it to the cluster's size
+     */
+    record Pace(IntSupplier partSize, @Nullable Integer parallel) {
+        int partBytes() {
+            return partSize.getAsInt();
+        }
+
         /** For the parts that are held in memory. */
         static long roomBytes() {
             return Math.min(Runtime.getRuntime().maxMemory() / 2, Integer.MAX_VALUE);
         }
 
         int atOnce(Upload upload, boolean areHeld) {
-            long fitting = areHeld ? Math.max(1, roomBytes() / partBytes - 1) : Integer.MAX_VALUE;
+            long fitting = areHeld ? Math.max(1, roomBytes() / partBytes() - 1) : Integer.MAX_VALUE;
             return parallel != null ? parallel : (int) Math.min(upload.plainPartsAtOnce(), fitting);
         }
     }
@@ -53,6 +62,7 @@ final class Transfer implements InParts {
     private final Pace pace;
     private final Progress progress;
     private final Meter meter = new Meter();
+    private final Map<String, UploadOptions> begun = new HashMap<>();
     private @Nullable LineMap lineMap;
 
     Transfer(Table table, Source source, FileOptions options, Pace pace, Progress progress) {
@@ -66,17 +76,19 @@ final class Transfer implements InParts {
 
     /** For a later {@link #inOneRequest}. */
     UploadOptions fixBase(String idempotencyKey) {
-        UploadOptions given = options.toClient(query, idempotencyKey);
-        return options.merge ? table.beginMerge(given) : table.beginReplace(given);
+        return begun.computeIfAbsent(idempotencyKey, key -> {
+            UploadOptions given = options.toClient(query, key);
+            return options.merge ? table.beginMerge(given) : table.beginReplace(given);
+        });
+    }
+
+    boolean fillsSeveralParts() throws IOException {
+        return source.sizeBytes() > pace.partBytes();
     }
 
     @Override
     public boolean isSlowToRead() throws IOException {
         return source.sizeBytes() > Fingerprints.RANGE_BYTES;
-    }
-
-    boolean isFormatGiven() {
-        return options.format != null;
     }
 
     boolean isCsv() throws IOException {
@@ -93,6 +105,11 @@ final class Transfer implements InParts {
     }
 
     @Override
+    public void startCommit(Upload upload, int parts) {
+        upload.startCommit(parts);
+    }
+
+    @Override
     public boolean isCutHere() {
         return true;
     }
@@ -102,7 +119,7 @@ final class Transfer implements InParts {
         double sizeBytes = source.sizeBytes();
         progress.show(() -> meter.line(sizeBytes));
         Csv labelled = source.labelled(meter.counting(Csv.of(source.path()), 1));
-        UploadOptions given = options.toClient(query, idempotencyKey);
+        UploadOptions given = fixBase(idempotencyKey);
         return options.merge ? table.merge(labelled, given) : table.replace(labelled, given);
     }
 

@@ -1,8 +1,10 @@
 package almanac.cli.upload;
 
 import almanac.client.ClusterInfo;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param windowSeconds for how long the cluster kept outcomes when the upload began
  * @param build of the program that began it
  * @param content a digest of its bytes. Until this is saved, nothing is sent that could commit
+ * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts
  */
 record Unsettled(
         String key,
@@ -20,7 +23,8 @@ record Unsettled(
         long windowSeconds,
         String build,
         Command command,
-        @Nullable String content) {
+        @Nullable String content,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest) {
 
     enum Kind {
         REPLACE,
@@ -41,7 +45,15 @@ record Unsettled(
             @Nullable String stamp,
             @Nullable String origin) {
         boolean mayBe(Command other) {
-            return kind == other.kind && options.equals(other.options) && (stamp == null) == (other.stamp == null);
+            return kind == other.kind && hasOptions(other.options) && (stamp == null) == (other.stamp == null);
+        }
+
+        boolean hasOptions(String typed) {
+            return TypedOptions.haveSameEffect(options, typed);
+        }
+
+        boolean hasOriginOf(Command other) {
+            return Objects.equals(origin, other.origin);
         }
 
         boolean isSurely(Command other) {
@@ -50,7 +62,11 @@ record Unsettled(
     }
 
     Unsettled with(String digest) {
-        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, digest);
+        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, digest, isOneRequest);
+    }
+
+    Unsettled inOneRequest() {
+        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, content, true);
     }
 
     Instant begun() {
@@ -62,7 +78,7 @@ record Unsettled(
     }
 
     /**
-     * Whether the earlier one's command is a new upload after this. Run again, it might erase a merge, so a merge ends only the
+     * Whether the earlier one's command is a new upload once this is known to be committed. Run again, it might erase a merge, so a merge ends only the
      * changes that had its very origin, as when a job writes its one file anew.
      */
     boolean supersedes(Unsettled earlier) {

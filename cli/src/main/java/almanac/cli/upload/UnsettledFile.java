@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.cli.terminal.StateFolder;
 import almanac.client.TableName;
+import almanac.engine.core.Sha256;
 import almanac.server.disk.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,6 +30,17 @@ record UnsettledFile(Path path) {
     }
 
     private static final StateFolder STATE = StateFolder.lasting("uploads-2");
+
+    /** Never closed, since that would free all of this process's locks on the file. */
+    private static @Nullable FileChannel running;
+
+    /** Marks a key as in use until this process ends. False if a run that is still alive has marked it. */
+    static synchronized boolean tryToHold(String key) throws IOException {
+        if (running == null) {
+            running = FileChannel.open(Disk.createFolder(STATE.folder()).resolve("running"), CREATE, WRITE);
+        }
+        return running.tryLock(ByteBuffer.wrap(Sha256.of(key)).getLong() >>> 2, 1, /* shared= */ false) != null;
+    }
 
     static UnsettledFile of(TableName table) {
         return new UnsettledFile(STATE.fileFor(table.toString()));

@@ -23,12 +23,12 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -102,24 +102,17 @@ public final class UploadCommand extends TableCommand {
     /** As they were before any offer to save the file as edits. */
     private String typedOptions = "";
 
+    /** With each folder's files in its place. */
+    private List<Path> files = List.of();
+
+    private @Nullable String firstKey;
     private boolean hasBookmark;
 
     /** A run that fails before it has its bookmark can't say that nothing was written, if an earlier one may have. */
     @Override
     public Integer call() throws Exception {
-        typedOptions = JsonMapper.shared()
-                .writeValueAsString(List.of(
-                        options.query(),
-                        options.key.columns,
-                        options.renames,
-                        options.merge,
-                        String.valueOf(options.format),
-                        paths.stream()
-                                .map(path -> Source.formatByName(path.toString()))
-                                .distinct()
-                                .toList(),
-                        partMegabytes,
-                        idempotencyKey.given().orElse("")));
+        typedOptions = TypedOptions.of(
+                options, paths, partMegabytes, idempotencyKey.given().orElse(""));
         try {
             return super.call();
         } catch (Failure | AlmanacClientException thrown) {
@@ -135,8 +128,8 @@ public final class UploadCommand extends TableCommand {
     private boolean mayBeRerun() throws IOException {
         return use() == Bookmark.Use.CARRY_ON
                 && UnsettledFile.of(tableName()).read().stream()
-                        .anyMatch(earlier -> earlier.content() != null
-                                && earlier.command().options().equals(typedOptions));
+                        .anyMatch(earlier ->
+                                earlier.content() != null && earlier.command().hasOptions(typedOptions));
     }
 
     @Override
@@ -152,9 +145,9 @@ public final class UploadCommand extends TableCommand {
         if (paths.isEmpty() == (from == null)) {
             throw new Failure(Exit.USAGE, "give either a FILE or --from COMMAND\nSee: almanac upload --help");
         }
-        List<Path> files = ManyFiles.expand(paths);
+        files = ManyFiles.expand(paths);
         if (files.size() > 1) {
-            return upload(table, files);
+            return uploadMany(table);
         }
         try (Source source =
                 from == null ? Source.open(files.getFirst(), options.format) : Source.outputOf(from, options.format)) {
@@ -164,21 +157,16 @@ public final class UploadCommand extends TableCommand {
         }
     }
 
-    private Exit upload(Table table, List<Path> files) throws IOException, InterruptedException {
-        if (idempotencyKey.given().isPresent()) {
-            throw new Failure(
-                    Exit.USAGE,
-                    "--idempotency-key is for a single file. With several, leave it out: the same command"
-                            + " carries on an interrupted upload by itself");
-        }
+    private Exit uploadMany(Table table) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         Bookmark bookmark;
         UploadResult result;
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
-            ManyFiles many = new ManyFiles(table, files, options, parallel, progress);
+            boolean isKeyed = use() == Bookmark.Use.GIVEN_KEY;
+            ManyFiles many = new ManyFiles(table, files, options, parallel, isKeyed, progress);
             bookmark = bookmark(table, cluster(), many.stamp());
-            Delivery delivery = new Delivery(table.name(), bookmark, output, progress);
-            result = delivery.by(() -> delivery.inParts(many));
+            Delivery delivery = delivery(table, bookmark, progress);
+            result = delivery.by(() -> isKeyed ? delivery.underGivenKey(many) : delivery.inParts(many));
         }
         return report(table, bookmark, result, startNanos);
     }
@@ -186,25 +174,25 @@ public final class UploadCommand extends TableCommand {
     private Exit upload(Table table, ClusterInfo cluster, Source source) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         Bookmark bookmark = bookmark(table, cluster, source.stamp().orElse(null));
-        Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel);
-        // Only for a single request can the cluster tell whether a key comes back with the same content.
+        Transfer.Pace pace = new Transfer.Pace(bookmark::partBytes, parallel);
+        // Where this program cuts a file depends on its build and options, so a key that is given stands for one
+        // request.
         boolean mayGoInParts = idempotencyKey.given().isEmpty() && source.namedFormat() == FileFormat.CSV;
         UploadResult result;
         try (Progress progress = new Progress(quiet, () -> "Reading " + source.name())) {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
-            Delivery delivery = new Delivery(table.name(), bookmark, output, progress);
-            result = delivery.by(() -> {
-                if (source.stamp().isEmpty()) {
-                    return delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source));
-                }
-                return mayGoInParts && source.sizeBytes() > pace.partBytes() && transfer.isCsv()
-                        ? delivery.inParts(transfer)
-                        : delivery.inOneRequest(transfer);
-            });
+            Delivery delivery = delivery(table, bookmark, progress);
+            result = delivery.by(() -> source.stamp().isEmpty()
+                    ? delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source))
+                    : delivery.ofFile(transfer, mayGoInParts));
         } catch (Failure failure) {
             throw naming(source, failure);
         }
         return report(table, bookmark, result, startNanos);
+    }
+
+    private Delivery delivery(Table table, Bookmark bookmark, Progress progress) {
+        return new Delivery(table.name(), bookmark, output, progress, () -> ManyFiles.requireSameListing(paths, files));
     }
 
     private Bookmark bookmark(Table table, ClusterInfo cluster, @Nullable String stamp) throws IOException {
@@ -218,22 +206,33 @@ public final class UploadCommand extends TableCommand {
                 typedOptions,
                 stamp,
                 origin == null ? null : HexFormat.of().formatHex(Sha256.of(origin)));
-        Bookmark bookmark = new Bookmark(
-                UnsettledFile.of(table.name()),
-                cluster,
-                command,
-                idempotencyKey.given().orElseGet(() -> newKey(table)),
-                use(),
-                output);
+        Bookmark bookmark =
+                new Bookmark(UnsettledFile.of(table.name()), cluster, command, firstKey(table), use(), output);
         bookmark.open();
         hasBookmark = true;
         return bookmark;
     }
 
-    /** Nothing has been sent under it, so a failure must not advise a retry with it. */
-    private static String newKey(Table table) {
+    /** The key of this run, unless it turns out to carry on another. */
+    private String firstKey(Table table) {
+        if (firstKey == null) {
+            firstKey = idempotencyKey.given().orElseGet(() -> beforeBookmark(table::newIdempotencyKey));
+        }
+        return firstKey;
+    }
+
+    /** The offer reads the file and waits for an answer, and only then is it known which way the file goes. */
+    private void fixBases(Table table) {
+        String key = firstKey(table);
+        for (String each : idempotencyKey.given().isPresent() ? List.of(key) : List.of(key, key + Delivery.OF_PARTS)) {
+            var _ = beforeBookmark(() -> table.beginReplace(options.toClient(options.query(), each)));
+        }
+    }
+
+    /** No file has been sent under the key, so a failure must not advise a retry with it. */
+    private static <T> T beforeBookmark(Supplier<T> call) {
         try {
-            return table.newIdempotencyKey();
+            return call.get();
         } catch (OutcomeUnknownException unanswered) {
             throw new Failure(Exit.UNAVAILABLE, unanswered.problem().message());
         }
@@ -260,14 +259,39 @@ public final class UploadCommand extends TableCommand {
         }
     }
 
-    private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) {
+    private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) throws IOException {
         long tookNanos = System.nanoTime() - startNanos;
+        requireNoSuccessor(table, bookmark, result.version());
         if (bookmark.isRetry()) {
             remarkIfOutdated(table, result.version());
         }
         output.result(result.json(), () -> describe(table, result, tookNanos));
         bookmark.endCommitted();
         return Exit.OK;
+    }
+
+    /** After a commit of this user's next file the command would be a new upload, and nobody has been told whether there was one. */
+    private static void requireNoSuccessor(Table table, Bookmark bookmark, long version) throws IOException {
+        for (Unsettled later : bookmark.possibleSuccessors()) {
+            if (mayHaveFollowed(table, later, version)) {
+                throw new Failure(
+                        Exit.OUTCOME_UNKNOWN,
+                        "an earlier run of this command was committed as version " + version + ". Your upload at "
+                                + later.begun() + " got no outcome, and may have followed it: see `almanac history`."
+                                + "\nTo upload the file again, over whatever came since, add --restart");
+            }
+        }
+    }
+
+    private static boolean mayHaveFollowed(Table table, Unsettled later, long version) {
+        try {
+            TableInfo info = table.info();
+            return later.command().kind() == Unsettled.Kind.REPLACE
+                    ? info.keptVersions().stream().anyMatch(before -> before >= version)
+                    : info.replacedAt() > version;
+        } catch (AlmanacClientException _) {
+            return true;
+        }
     }
 
     private void remarkIfOutdated(Table table, long version) {
@@ -298,7 +322,7 @@ public final class UploadCommand extends TableCommand {
     private void offerEdits(Table table, ClusterInfo cluster, Source source) throws IOException {
         if (options.base.version == null && !options.merge && !Boolean.TRUE.equals(options.overwriteEdits)) {
             new ExportOffer(table, cluster.id(), source, options)
-                    .make(output, !quiet)
+                    .make(output, !quiet, () -> fixBases(table))
                     .ifPresent(version -> {
                         options.base.version = version;
                         options.asEdits = true;

@@ -3,6 +3,7 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,11 +80,22 @@ class GuardHeadersTest extends ApiContract {
             byte[] damaged = flipped(gzipped);
 
             checked.send("POST", replace, damaged).fails(400, "digest_mismatch");
+            assertHas(gzip.send("POST", replace, damaged).json().path("error"), "{'broken_body':true}");
             gzip.with("Content-Digest", crc32c(damaged))
                     .send("POST", replace, damaged)
                     .fails(422, "idempotency_key_reused");
             assertThat(checked.send("POST", replace, gzipped).version()).isEqualTo(version);
         }
+    }
+
+    @Test
+    @KnownBug("damaged-retry-of-a-committed-file")
+    void damagedRetryOfAPlainFileWithoutADigestIsNotCalledRefused() {
+        byte[] file = manyRows(30).getBytes(UTF_8);
+        Http keyed = http.with("Idempotency-Key", "plain");
+        keyed.send("POST", table + "/replace", file).ok();
+        assertThat(keyed.send("POST", table + "/replace", flipped(file)).status())
+                .isNotEqualTo(422);
     }
 
     @Test

@@ -8,6 +8,7 @@ import almanac.engine.rebase.Relisting;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -57,7 +58,22 @@ public sealed interface Outcome {
     record PartRefused(Problem problem, BytesRead read) implements Outcome {}
 
     /** The start of a body as it was sent, or all of it, by its length and CRC-32C. It only chooses between two refusals. */
-    record BytesRead(long length, long crc, Rest rest) {
+    record BytesRead(
+            long length,
+            long crc,
+            Rest rest,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String digest) {
+        /** Only the client that cuts a file states its digest. */
+        public BytesRead(long length, long crc, Rest rest) {
+            this(length, crc, rest, null);
+        }
+
+        public BytesRead withoutDigest() {
+            return new BytesRead(length, crc, rest);
+        }
+
         public enum Rest {
             UNREAD,
             NONE,
@@ -69,7 +85,7 @@ public sealed interface Outcome {
     /**
      * An upload's end.
      *
-     * @param digest of the file, if it came in one request and was read to its end
+     * @param digest of the file, if it came in one request and was read to its end, or if the client that cut it stated one
      * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
      * @param relisting null if those runs are the whole report
      * @param read of a file that came in one request, when its builder refused it
@@ -110,7 +126,17 @@ public sealed interface Outcome {
         }
 
         Ended ofWhole(BytesRead file) {
-            return new Ended(upload, state, base, result, problem, null, schema, report, relisting, file);
+            return new Ended(
+                    upload,
+                    state,
+                    base,
+                    result,
+                    problem,
+                    file.digest(),
+                    schema,
+                    report,
+                    relisting,
+                    file.withoutDigest());
         }
 
         /** As a reply needs it. */

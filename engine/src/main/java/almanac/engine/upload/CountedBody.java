@@ -99,11 +99,16 @@ final class CountedBody implements Body {
                 && refusal.code() != ErrorCode.TOO_LARGE;
     }
 
-    /** Throws if the body was damaged on its way. One that is checked is read to its end for that. */
+    /** For a body that can't be read. Throws unless it is known to have arrived as it was sent, for which it is read to its end. */
     void requireUndamaged() {
-        if (body.isChecked() || soFar().rest() == Rest.BROKEN) {
-            skipRest();
+        if (!body.isChecked() && soFar().rest() != Rest.BROKEN) {
+            throw ErrorCode.INVALID_CSV
+                    .because(
+                            "The body can't be read, and may have been damaged on its way. Another attempt has given this"
+                                    + " Idempotency-Key an outcome. Send the file again with the same key to get it.")
+                    .with("broken_body", true);
         }
+        skipRest();
     }
 
     /** As {@link #skipRestUntil}, however long it takes. */

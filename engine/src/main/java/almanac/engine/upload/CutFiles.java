@@ -50,10 +50,16 @@ public final class CutFiles {
                     .findAny()
                     .orElseGet(() -> openings.open(log.draft(table, Upload.Kind.IN_PARTS, request, options, whole)));
         }
-        if (outcome instanceof Outcome.Opened || (outcome instanceof Outcome.Ended end && whole.equals(end.read()))) {
+        if (outcome instanceof Outcome.Opened || (outcome instanceof Outcome.Ended end && isOf(end, whole))) {
             return outcome;
         }
         throw Upload.uncut();
+    }
+
+    /** Two files are easily made to share a checksum, which alone knows the outcomes of earlier clients. */
+    private static boolean isOf(Outcome.Ended end, Outcome.BytesRead whole) {
+        return whole.withoutDigest().equals(end.read())
+                && (end.digest() == null || end.digest().equals(whole.digest()));
     }
 
     private static boolean isSame(Request one, Request other) {

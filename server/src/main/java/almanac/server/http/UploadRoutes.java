@@ -13,6 +13,7 @@ import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Limits;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
+import almanac.engine.port.DigestKind;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.RuleOptions;
@@ -107,7 +108,7 @@ final class UploadRoutes {
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.EDIT, this::putPart)
                                 .atAnyBuilder(),
                         Route.of(HttpMethod.POST, Route.TABLE + "/cuts", Route.Guard.EDIT, this::cut)
-                                .taking(optionsAnd("as_edits", "mode", "bytes", "crc32c")),
+                                .taking(optionsAnd("as_edits", "mode", "bytes", "crc32c", "digest")),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.EDIT, this::commit)
                                 .taking("wait", "same_as"),
                         Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
@@ -188,10 +189,15 @@ final class UploadRoutes {
         Fields given = exchange.options();
         UploadOptions options = options(given, "merge".equals(given.oneOf("mode", "replace", "merge")));
         Encoding encoding = CsvRequest.encoding(exchange);
+        String digest = given.text("digest");
+        if (digest != null && !digest.matches("(" + DigestKind.PREFIX + ")?[0-9a-f]{64}")) {
+            throw ErrorCode.INVALID_REQUEST.because("digest must be a file's digest, as same_as takes it.");
+        }
         Outcome.BytesRead whole = new Outcome.BytesRead(
                 given.requiredNumber("bytes", 0, Limits.UPLOAD_BYTES),
                 given.requiredNumber("crc32c", 0, 0xFFFF_FFFFL),
-                Outcome.BytesRead.Rest.NONE);
+                Outcome.BytesRead.Rest.NONE,
+                digest);
         BodyDigests digests = BodyDigests.of(exchange.request.headers());
         return JsonBody.read(exchange)
                 .thenCompose(start -> exchange.run(

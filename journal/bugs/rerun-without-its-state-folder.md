@@ -1,0 +1,28 @@
+# A rerun with neither its state folder nor a key commits again
+
+Names: rerun-without-its-state-folder
+State: open
+
+## Who found it
+
+A model, by reading. Another model checked the argument.
+
+## How it showed
+
+After a lost reply, the same command runs in a fresh container. It is a new upload, and replaces later merges.
+
+## Cause
+
+The cluster gets the very requests of somebody who means to load that file again. A key made from the content would give files A, B and A only two uploads.
+
+## Fix
+
+None is known. The documented cure, `--idempotency-key`, was refused for a folder or several files, and now works. The opening has that key, and the parts and the commit have keys made from the upload's id. So the cluster refuses a run with other files, even after the commit.
+
+## Cost
+
+Each run under a given key sends all of its files, and the first file goes alone.
+
+## Test
+
+`RerunTest.aRerunWithNeitherAKeyNorItsStateFolderCommitsOnce` is expected to fail. `aKeyGivesSeveralFilesOneOutcomeWithoutTheStateFolder` holds the cure.
