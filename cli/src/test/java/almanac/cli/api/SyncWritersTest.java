@@ -201,6 +201,15 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    void mergeThatIsSavedWhileAPrefixIsWatchedStays() {
+        replace("", fileOf(1)).ok();
+        export(2);
+        turn = () -> http.post(table + "/merge", HEADER + "merged,1\n").ok();
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).contains("merged,1", "k00,102");
+    }
+
+    @Test
     void deltaTableIsNotTakenForAnExport() {
         s3.put(tenantName + "/_delta_log/0.json", "{}");
         export(1);

@@ -80,7 +80,7 @@ final class UploadOperations {
         if (!asked.standsForItsFile()) {
             return draft.onceAlone(request, () -> {
                 authorize(asked);
-                Upload upload = opened(asked, table.version());
+                Upload upload = opened(asked, baseFor(asked, draft.outcome(draft.keyOf(request))));
                 upload.checks().checkOpening(table, history);
                 return record(upload);
             });
@@ -103,11 +103,7 @@ final class UploadOperations {
         } catch (AlmanacException refusal) {
             return draft.turnAway(refusal);
         }
-        long base = earlier != null
-                        && earlier.outcome() instanceof Outcome.Opened cutShort
-                        && asked.kind() != Upload.Kind.COLUMNS
-                ? cutShort.base()
-                : table.version();
+        long base = baseFor(asked, earlier);
         Upload upload = opened(asked, base);
         if (upload.resumable() && !upload.checks().mayOpen(table, history)) {
             return new Outcome.Refused(Upload.uncut().problem());
@@ -173,6 +169,15 @@ final class UploadOperations {
             return null;
         }
         return replaceBase(upload, work, file.digest());
+    }
+
+    /** An attempt that was cut short has bound its base to the key, whichever way the file comes next. */
+    private long baseFor(Upload asked, @Nullable Remembered earlier) {
+        return earlier != null
+                        && earlier.outcome() instanceof Outcome.Opened cutShort
+                        && asked.kind() != Upload.Kind.COLUMNS
+                ? cutShort.base()
+                : table.version();
     }
 
     private Upload opened(Upload asked, long version) {
