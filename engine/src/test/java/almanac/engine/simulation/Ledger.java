@@ -243,10 +243,16 @@ final class Ledger {
         boolean keepsColumns = ask.isUndo() || ask.intent instanceof Intent.Replace;
         Model sent = keepsColumns ? incoming.widened(kept) : incoming;
         long merges = ask.isMerge() || meanwhile.hasRivalOf(ask) ? 0 : meanwhile.merges();
-        boolean blanksACell = incoming.columns().stream()
-                .filter(added::containsKey)
-                .anyMatch(column ->
-                        new Meanwhile(steps.subList(lastStepOf(base) + 1, lastStepOf(added.get(column)))).merges() > 0);
+        // The undo of a table's first upload brings no cells back.
+        boolean hasCells = !(ask.intent instanceof Intent.Restore restore)
+                || at(restore.version()).exists();
+        boolean blanksACell = hasCells
+                && incoming.columns().stream()
+                        .filter(added::containsKey)
+                        .anyMatch(column ->
+                                new Meanwhile(steps.subList(lastStepOf(base) + 1, lastStepOf(added.get(column))))
+                                                .merges()
+                                        > 0);
         if (merges > 0 && (blanksACell || !table.hasShapeOf(sent))) {
             verdict.must().add(ErrorCode.CONFLICT);
             return verdict;
