@@ -39,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -97,6 +98,7 @@ public final class CopyFolder implements MappedFiles {
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
 
+    private volatile BooleanSupplier hangs = () -> false;
     private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
 
     public CopyFolder(
@@ -263,7 +265,12 @@ public final class CopyFolder implements MappedFiles {
 
     @Override
     public boolean isSound() {
-        return System.nanoTime() - failedAtNanos >= DOUBT_NANOS;
+        return System.nanoTime() - failedAtNanos >= DOUBT_NANOS && !hangs.getAsBoolean();
+    }
+
+    /** Work that meets a hung disk never reports a failure, so something else must tell of it. */
+    public void watchDisk(BooleanSupplier isHung) {
+        hangs = isHung;
     }
 
     /** Notes a failure of the disk, and returns what to tell the work that met it. */

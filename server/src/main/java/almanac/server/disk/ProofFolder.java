@@ -73,6 +73,13 @@ public final class ProofFolder {
         return new ProofFolder(folder, target);
     }
 
+    /** A private place in the machine's memory, for a file of that node which must never wait for a disk. Its user deletes it. */
+    public static Path fileBeside(Path nodeFolder, String ending) throws IOException {
+        createRoot();
+        return ROOT.resolve(
+                UUID.nameUUIDFromBytes(nodeFolder.toAbsolutePath().toString().getBytes(UTF_8)) + ending);
+    }
+
     private static void createRoot() throws IOException {
         Files.createDirectories(ROOT, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         if (!Files.getFileStore(ROOT).type().equals("tmpfs")

@@ -1,8 +1,10 @@
 package almanac.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.core.Sha256;
 import almanac.server.copy.FreeMemory;
-import almanac.server.disk.Disk;
+import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Threads;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -20,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class ClassArchive {
 
     private static final String DESTINATION = "almanac.classes";
+    private static final String GROWING_LIST = "almanac.classes.list";
     private static final String LIST = "loaded";
 
     /** An archive takes about 70 MB, which a disk that is nearly full needs for more. */
@@ -63,18 +68,31 @@ public final class ClassArchive {
             // There is none yet, or it can't be read.
         }
         try {
-            Disk.createPrivateFolder(nodeFolder);
+            // Whichever thread loads a class writes to the list, so on a disk that hangs it would stop the node.
+            Path list = ProofFolder.fileBeside(nodeFolder, ".classes");
+            return List.of(
+                    "-XX:DumpLoadedClassList=" + list,
+                    "-D" + GROWING_LIST + "=" + list,
+                    "-D" + DESTINATION + "=" + folder.resolve(fit));
         } catch (IOException _) {
-            // The node will say what is wrong with its folder.
             return List.of();
         }
-        return List.of("-XX:DumpLoadedClassList=" + listBeside(folder), "-D" + DESTINATION + "=" + folder.resolve(fit));
+    }
+
+    /** The list of classes that this JVM writes, if it does. It is unlinked, so that it goes with the process. */
+    static @Nullable InputStream takeList() {
+        String list = System.getProperty(GROWING_LIST);
+        try {
+            return list == null ? null : Files.newInputStream(Path.of(list), StandardOpenOption.DELETE_ON_CLOSE);
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     /** If this process lists its classes, archives them after that long, or up to twice as long so that nodes take turns. */
-    static void makeAfter(Duration delay) {
+    static void makeAfter(Duration delay, @Nullable InputStream classes) {
         String destination = System.getProperty(DESTINATION);
-        if (destination == null || delay.isZero()) {
+        if (destination == null || classes == null || delay.isZero()) {
             return;
         }
         Logger log = LoggerFactory.getLogger(ClassArchive.class);
@@ -83,7 +101,7 @@ public final class ClassArchive {
                     try {
                         Thread.sleep(
                                 delay.plusMillis(ThreadLocalRandom.current().nextLong(delay.toMillis())));
-                        make(Path.of(destination), new FreeMemory(Path.of("/")));
+                        make(Path.of(destination), classes, new FreeMemory(Path.of("/")));
                     } catch (IOException | InterruptedException e) {
                         log.info("This node's next start will have no archive of its classes: {}", e.toString());
                     }
@@ -91,7 +109,8 @@ public final class ClassArchive {
                 .start();
     }
 
-    static void make(Path destination, FreeMemory memory) throws IOException, InterruptedException {
+    static void make(Path destination, InputStream classes, FreeMemory memory)
+            throws IOException, InterruptedException {
         Path folder = Files.createDirectories(destination.resolveSibling(""));
         empty(folder);
         if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
@@ -101,7 +120,7 @@ public final class ClassArchive {
             throw new IOException("too little memory is free");
         }
         // The JVM may be in the middle of a line.
-        String listed = Files.readString(listBeside(folder));
+        String listed = new String(classes.readAllBytes(), UTF_8);
         Path list = Files.writeString(folder.resolve(LIST), listed.substring(0, listed.lastIndexOf('\n') + 1));
         Path draft = folder.resolve("draft");
         List<String> command = new ArrayList<>(
@@ -124,10 +143,6 @@ public final class ClassArchive {
 
     static Path publish(Path draft, Path destination) throws IOException {
         return Files.move(draft, Path.of(destination + checksum(draft)), StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private static Path listBeside(Path folder) {
-        return folder.resolveSibling("classes.list");
     }
 
     private static void empty(Path folder) throws IOException {

@@ -63,7 +63,7 @@ final class FolderWatch implements AutoCloseable {
 
     /** A full disk counts as sound. Disks tend to fill together, and must still be read from and cleared. */
     boolean isSound() {
-        return failures < FAILURES_TO_BREAK && !hasLostDisk();
+        return failures < FAILURES_TO_BREAK && !hasLostDisk() && !hangs();
     }
 
     /** Whether a folder with saved writes fails or hangs. The node then counts as lost, although it answers. Any thread. */
@@ -76,12 +76,20 @@ final class FolderWatch implements AutoCloseable {
         return failsOrWaits(STALLED_MILLIS);
     }
 
+    /** Whether any of the folders does, be it one without saved writes. Any thread. */
+    boolean hangs() {
+        return waitingFor(HUNG_MILLIS) != null;
+    }
+
     private boolean failsOrWaits(long millis) {
+        Folder waiting = waitingFor(millis);
+        return durableFailures == FAILURES_TO_BREAK || (waiting != null && waiting.durable());
+    }
+
+    /** The folder whose probe has taken longer than that, if there is one. */
+    private @Nullable Folder waitingFor(long millis) {
         Probe probe = underWay;
-        return durableFailures == FAILURES_TO_BREAK
-                || (probe != null
-                        && probe.folder().durable()
-                        && clockMillis.getAsLong() - probe.begunMillis() > millis);
+        return probe != null && clockMillis.getAsLong() - probe.begunMillis() > millis ? probe.folder() : null;
     }
 
     private void round() {

@@ -8,10 +8,12 @@ import almanac.server.config.Ports;
 import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import java.io.Closeable;
+import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +31,10 @@ public final class NodeMain {
         Addresses.shortenJavasCaches();
         TimeSlices.shorten();
         HeapGoal.follow();
+        InputStream classes = ClassArchive.takeList();
         try {
             ClusterConfig cluster = ClusterFiles.read(Path.of(arguments[0]));
-            run(cluster, cluster.node(arguments[1]));
+            run(cluster, cluster.node(arguments[1]), classes);
         } catch (ClusterException | UnsafeNetworkException | UnmetNeedException e) {
             System.err.println("almanac: " + e.getMessage());
         } catch (Throwable e) {
@@ -41,12 +44,12 @@ public final class NodeMain {
         Runtime.getRuntime().halt(1);
     }
 
-    private static void run(ClusterConfig cluster, NodeConfig node) throws Exception {
+    private static void run(ClusterConfig cluster, NodeConfig node, @Nullable InputStream classes) throws Exception {
         try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
             Ports.requireFree(node);
             AutoCloseable running = RunningNode.start(cluster, node.id());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
-            ClassArchive.makeAfter(Duration.ofSeconds(cluster.setting("archive_classes_seconds", 600)));
+            ClassArchive.makeAfter(Duration.ofSeconds(cluster.setting("archive_classes_seconds", 600)), classes);
             new CountDownLatch(1).await();
         }
     }

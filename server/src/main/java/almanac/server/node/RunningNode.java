@@ -211,6 +211,7 @@ public final class RunningNode implements AutoCloseable {
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
         List<FolderWatch.Folder> used = foldersOf(self, folder, disk);
         FolderWatch folders = own(new FolderWatch(used, scheduler.troubles(), scheduler::monotonicMillis));
+        disk.watchDisk(folders::hangs);
         Optional.ofNullable(pointerService).ifPresent(service -> service.watchDisk(folders::hasLostDisk));
         Optional.ofNullable(storeService).ifPresent(service -> service.watchDisk(folders::hasLostDisk));
         DiskDelay delay =

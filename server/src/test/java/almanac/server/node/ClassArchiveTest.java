@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.server.copy.FreeMemory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,13 +35,23 @@ class ClassArchiveTest {
     }
 
     @Test
+    void listOfLoadedClassesIsOnNoDisk() throws IOException {
+        Files.writeString(folder.resolve("a.jar"), "one");
+
+        Path list = Path.of(options("-XX:+UseZGC").getFirst().replace("-XX:DumpLoadedClassList=", ""));
+
+        assertThat(list.startsWith(folder)).isFalse();
+        assertThat(Files.getFileStore(list.getParent()).type()).isEqualTo("tmpfs");
+    }
+
+    @Test
     void nodeThatIsShortOfMemoryStartsNoSecondJvm() throws IOException {
         Files.writeString(
                 Files.createDirectory(folder.resolve("proc")).resolve("meminfo"),
                 "MemTotal: 850000 kB\nMemAvailable: 130000 kB\n");
-        Files.writeString(folder.resolve("classes.list"), "java/lang/Object\n");
 
-        assertThatThrownBy(() -> ClassArchive.make(folder.resolve("classes/a"), new FreeMemory(folder)))
+        assertThatThrownBy(() -> ClassArchive.make(
+                        folder.resolve("classes/a"), InputStream.nullInputStream(), new FreeMemory(folder)))
                 .hasMessageContaining("too little memory");
         assertThat(folder.resolve("classes")).isEmptyDirectory();
     }
