@@ -1,7 +1,7 @@
 # After an outage, resent edits kept the cluster behind
 
 Names: record-known1
-State: fixed
+State: open on machines with little time to spare. Only a timed run shows that, so it has no test that is expected to fail
 
 ## Who found it
 

@@ -155,10 +155,7 @@ final class OwnCopies {
             long waitEndMillis = node.nowMillis() + lookup.waitMillis();
             awaitTenant(lookup);
             wake(lookup.table());
-            if (lookup.minRevision() > 0
-                    && !copies.awaitRevision(lookup.table(), lookup.minRevision(), waitEndMillis - node.nowMillis())) {
-                throw noCopy(lookup.table());
-            }
+            awaitRevision(lookup, waitEndMillis);
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
                 Answer light = awaitLight(
@@ -196,6 +193,19 @@ final class OwnCopies {
             charge.close();
             throw e;
         }
+    }
+
+    private void awaitRevision(Relayed lookup, long waitEndMillis) {
+        if (lookup.minRevision() == 0
+                || copies.awaitRevision(lookup.table(), lookup.minRevision(), waitEndMillis - node.nowMillis())) {
+            return;
+        }
+        Copy copy = copies.get(lookup.table());
+        if (copy != null) {
+            // It may have a more telling reason, such as damage.
+            var _ = viewAt(copy, lookup.minVersion());
+        }
+        throw noCopy(lookup.table());
     }
 
     /** That of the table's last commit, which no copy here is ahead of. */

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +36,28 @@ class ColdCopiesTest {
             node.disk.slow = false;
             node.disk.evicted = false;
             scene.cluster.within(6000, "it is read on the loop again", () -> onLoop(node) != null);
+        });
+    }
+
+    @Test
+    @KnownBug("overload-queues-without-end")
+    void lookupsThatQueueForADiskAreAnsweredOrRefusedInTime() {
+        Scene.large(scene -> {
+            Machine node = loaded(scene);
+            node.disk.slow = true;
+            node.disk.evicted = true;
+            assertThat(onLoop(node)).as("the read that shows it").isNotNull();
+            node.disk.hang();
+
+            List<CompletableFuture<Answer>> replies = IntStream.range(0, 100)
+                    .mapToObj(
+                            _ -> node.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(TABLE, KEYS, 1, 2000))))
+                    .toList();
+            scene.outside.sleep(2 * Lookups.MAX_WAIT_MILLIS);
+
+            assertThat(replies.stream().filter(reply -> !reply.isDone()).count())
+                    .as("lookups that still wait")
+                    .isZero();
         });
     }
 

@@ -8,10 +8,12 @@ import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Commit;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -55,6 +57,30 @@ class ExpiriesTest {
 
             assertThat(scene.rows()).containsExactly("k0,2");
             scene.outside.sleep(PAST_MILLIS);
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    /** Holding the other tenant's commits stands for sweeps of millions of keys, which take minutes. */
+    @Test
+    @KnownBug("edits-expire-late")
+    void editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.cluster.machine("build-2").crash();
+            scene.replace("", file(1, "1"));
+            List<Edit> put =
+                    List.of(Edit.of(Edit.Op.PUT, "k0", Map.of("a", "2")).expiringIn(SECONDS - 10));
+            for (int table = 0; table < 200; table++) {
+                TableName name = new TableName("other", "t" + table);
+                scene.send(scene.upload(name, "", file(1, "1")));
+                scene.call(engine -> Scene.edit(engine, name, new Caller("", "put"), put));
+            }
+            expiring(scene, Edit.Op.PUT, "k0");
+            scene.network.holdRequests(Scene.starting("swap table/other/"));
+
+            scene.outside.sleep(1000 * SECONDS + 60_000);
+
             assertThat(scene.rows()).containsExactly("k0,1");
         });
     }

@@ -195,7 +195,7 @@ final class FakeDisk implements MappedFiles {
             @Override
             public <T> CompletableFuture<T> readElsewhere(boolean isBulk, Supplier<T> read) {
                 readsElsewhere++;
-                return life.compute(read);
+                return hung ? new CompletableFuture<>() : life.compute(read);
             }
         };
     }
