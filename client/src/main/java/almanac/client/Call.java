@@ -148,6 +148,10 @@ final class Call {
         return this;
     }
 
+    boolean isEdit() {
+        return edited != null;
+    }
+
     /** Marks a part of so many bytes, or -1, which is best sent to one of its upload's builders. */
     Call sharedBy(@Nullable Crew builders, long bytes) {
         crew = builders;

@@ -269,7 +269,9 @@ final class Exchange {
             return null;
         }
         if (response.isRefusal()) {
-            throw refusal(response.problem(), hasUnsettledAttempt());
+            // The right to edit rests on the token alone, which all attempts share.
+            boolean barsAll = call.isEdit() && response.problem().code().equals("forbidden");
+            throw refusal(response.problem(), !barsAll && hasUnsettledAttempt());
         }
         if (response.problem().code().equals("node_too_small")) {
             lookForLargerNode(attempt.node(), response.problem());

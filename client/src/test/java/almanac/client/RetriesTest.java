@@ -224,6 +224,13 @@ class RetriesTest {
     }
 
     @Test
+    void tokenThatMayNotEditHadNoRightAtAnEarlierAttemptEither() {
+        Answer forbidden = Answer.error(403, "forbidden");
+        Table table = answering(PATIENT, Answer.HANG_UP, forbidden);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void retryThatCannotBeUnzippedLeavesTheOutcomeUnknown() {
         Table table = answering(PATIENT, Answer.HANG_UP, brokenBody("invalid_csv"));
         assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
