@@ -10,6 +10,7 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
+import almanac.reference.KnownBug;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
@@ -200,6 +201,33 @@ class FollowingBackupTest {
 
         awaitBackup();
         assertRecovers(Map.of(), "saved", rows(admin));
+    }
+
+    @Test
+    @KnownBug("damaged-table-keeps-purged-rows-in-a-backup")
+    void purgedRowsLeaveTheFolderThoughAnotherTableIsDamaged(@TempDir Path away) throws Exception {
+        admin.table("acme/later").replace(file(100_000, "lost"));
+        admin.table("acme/purged").create("k", List.of("k", "v"));
+        admin.table("acme/purged").put("key", Map.of("v", "to-be-forgotten"));
+        LocalCluster cluster = clusters.getFirst();
+        cluster.down();
+        moveUploadedFiles(
+                cluster.config().folderOf(cluster.config().node("node-1")).resolve("store/large"), away);
+        cluster.up();
+        follow(Map.of(), "saved --keep 1");
+
+        admin.table("acme/purged").delete("key");
+        almanac.ok("table purge acme/purged --dir lost --yes");
+        // Without damage, the merge and the tidying end within these steps.
+        for (int step = 0; step < 5; step++) {
+            Path last = newestPoint();
+            admin.table("acme/purged").put("other", Map.of("v", "step " + step));
+            Installation.await("a step follows", () -> !newestPoint().equals(last));
+        }
+
+        assertThat(folderHolds("to-be-forgotten"))
+                .as("the purged value is in the folder")
+                .isFalse();
     }
 
     private static void moveUploadedFiles(Path from, Path to) throws IOException {
