@@ -257,8 +257,8 @@ class RetryMatrixTest {
         Told committed = new Told.Committed(before.version() + 1);
         // A pipe that was cut off keeps its base, but not its parts.
         boolean isCutPipe = test.name().contains("--from") && test.cut() == Cut.MID_BODY;
-        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*")
-                || (hadBase && test.shape() == Shape.PARTS && !isCutPipe)) {
+        boolean opensParts = test.shape() == Shape.PARTS || test.name().contains("--part-size");
+        if (test.name().matches("(delete|restore|undo|drop|add|table)\\b.*") || (hadBase && opensParts && !isCutPipe)) {
             return committed;
         }
         if (test.change() == Change.NEW_RULE) {

@@ -54,15 +54,6 @@ class SyncWritersTest extends ApiContract {
     private static final String HEADER = "sku,price\n";
     private static final String QUIET = ",'quiet_seconds':20";
 
-    /** Each gives the same files with other validators. */
-    private static final String SITE = """
-            location /both/ { alias %1$s/; }
-            location /time/ { alias %1$s/; etag off; if_modified_since before; }
-            location /tag/ { alias %1$s/; add_header Last-Modified ""; }
-            location /none/ { alias %1$s/; etag off; add_header Last-Modified ""; }
-            location /link/ { root %1$s; if (-f %1$s/moved) { return 302 /both/second; } return 302 /both/first; }
-            """;
-
     private final List<String> names = new CopyOnWriteArrayList<>();
     private S3Server s3;
     private Proxy nginx;
@@ -78,7 +69,15 @@ class SyncWritersTest extends ApiContract {
     void startServers(@TempDir Path folder) throws Exception {
         site = Files.createDirectory(folder.resolve("site"));
         spool = new Spool(Files.createDirectory(folder.resolve("spool")));
-        nginx = Proxy.webServer(Files.createDirectory(folder.resolve("nginx")), SITE.formatted(site));
+        // Each gives the same files with other validators.
+        String locations = """
+            location /both/ { alias %1$s/; }
+            location /time/ { alias %1$s/; etag off; if_modified_since before; }
+            location /tag/ { alias %1$s/; add_header Last-Modified ""; }
+            location /none/ { alias %1$s/; etag off; add_header Last-Modified ""; }
+            location /link/ { root %1$s; if (-f %1$s/moved) { return 302 /both/second; } return 302 /both/first; }
+            """.formatted(site);
+        nginx = Proxy.webServer(Files.createDirectory(folder.resolve("nginx")), locations);
         s3 = S3Server.start(Files.createDirectory(folder.resolve("s3")));
     }
 
