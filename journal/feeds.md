@@ -43,7 +43,7 @@ It takes back what its upload did, and leaves what merges did.
 3. Those that come back meet the merges' rows as one merge under the default options.
 
 Replaying every later commit over the old file would be exact, but needs every version, or a shadow table whose rows no copy has. The case in which that lost an edit
-has [a rule of its own](bugs/undo-leaves-a-settled-edit.md): the wrong file agrees with an edit, and a merge then settles that.
+is [mended only in part](bugs/undo-leaves-a-settled-edit.md): the wrong file agrees with an edit, and a merge then settles that.
 
 A repeat must be one however it is stored. A digest of the rows would cost every upload something for each row. `Sameness` instead compares only a whole file that has
 as many rows as the last, and stops at the first that differs. A file that lacks rows which a purge erased is no repeat.

@@ -1,6 +1,6 @@
 # An upload with an earlier base could lack an added column
 
-Names: feeds-4
+Names: feeds-4, r1-vcol-3
 State: fixed
 
 ## Who found it
@@ -17,7 +17,9 @@ A merge with `base=1` and without a column that was added at version 2 got 200, 
 
 ## Fix
 
-An upload's record has the version at its opening, and only columns from after that may be lacking. A retry keeps the version of its first try, but may not lack a column that its own rules require.
+An upload's record has the version at its opening, and only columns from after that may be lacking. A retry keeps the version of its first try.
+
+The first fix also kept an upload from lacking a column that its rules require. A tester, a model, showed that a resting rule then made an open replace remove the added column (r1-vcol-3). That part was taken back.
 
 ## Cost
 
@@ -25,4 +27,4 @@ Such an upload gets 409 `schema_mismatch`, as the manual said. One that is open 
 
 ## Test
 
-`ColumnChangesTest.uploadThatIsOpenedAfterAColumnMustHaveItWhateverItsBase`. The simulation's model had the same mistake, and now counts from the opening.
+`ColumnChangesTest.uploadThatIsOpenedAfterAColumnMustHaveItWhateverItsBase` and `soItMayIfARuleThatRestedRequiresIt`. The simulation's model had the same mistake, and now counts from the opening.

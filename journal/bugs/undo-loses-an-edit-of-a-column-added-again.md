@@ -21,7 +21,7 @@ It asks the put, as the reference model always did. An added column notes how ma
 
 ## Cost
 
-An undo or a replace over such a merge gets 409 `conflict`.
+An undo or a replace over such a merge gets 409 `conflict`. For a column that was added before the upgrade the order is unknown, so any merge since the base counts as one.
 
 ## Test
 

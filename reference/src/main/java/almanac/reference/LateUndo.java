@@ -45,28 +45,40 @@ public final class LateUndo {
 
     /**
      * @param undone the upload's version
+     * @param broughtFile whether it was a replace or a restore
      * @param earlier the edits just before it
      * @param now the edits as they are. All have their columns under the names that come back
      */
-    public LateUndo(long undone, Map<String, Edited> earlier, List<Later> uploads, Map<String, Edited> now) {
+    public LateUndo(
+            long undone,
+            boolean broughtFile,
+            Map<String, Edited> earlier,
+            List<Later> uploads,
+            Map<String, Edited> now) {
         this.undone = undone;
         isMerged = key -> uploads.stream()
                 .anyMatch(upload -> upload.named() != null && upload.named().test(key));
         present = new TreeMap<>(now);
         returning = new TreeMap<>(earlier);
-        Predicate<String> namedSoFar = _ -> false;
+        Predicate<String> isMergedOnce = key -> uploads.stream()
+                        .filter(upload ->
+                                upload.named() != null && upload.named().test(key))
+                        .count()
+                == 1;
         for (Later upload : uploads) {
-            Predicate<String> namedBefore = namedSoFar;
+
             upload.before()
                     .forEach((key, held) -> held.places().forEach((name, place) -> {
                         Place was = earlier.getOrDefault(key, Edited.not(null))
                                 .places()
                                 .get(name);
                         // Then only the undone upload, or a repeat of it, can have agreed with it.
-                        boolean owesItsEnd = was != null
+                        // Like the product, this gives up on a key that several merges have named.
+                        boolean owesItsEnd = broughtFile
+                                && was != null
                                 && was.version() == place.version()
                                 && was.agreedMillis() == null
-                                && !namedBefore.test(key)
+                                && isMergedOnce.test(key)
                                 && upload.settled().getOrDefault(key, Set.of()).contains(name);
                         if (!owesItsEnd
                                 && !upload.after()
@@ -76,7 +88,6 @@ public final class LateUndo {
                             ended(key, name, place, upload.named() != null);
                         }
                     }));
-            namedSoFar = upload.named() == null ? namedSoFar : namedSoFar.or(upload.named());
         }
     }
 

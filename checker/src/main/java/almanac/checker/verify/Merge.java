@@ -90,7 +90,13 @@ record Merge(Model model, Request request, long base, long before) {
             List<LateUndo.Later> later = model.mergesAndRepeatsBetween(base, before).stream()
                     .map(upload -> upload.renamed(renames()))
                     .toList();
-            LateUndo undo = new LateUndo(base, model.edits(source()), later, edits);
+            Model.Kind undone = model.erasBetween(base - 1, base).get(base);
+            LateUndo undo = new LateUndo(
+                    base,
+                    undone == Model.Kind.REPLACE || undone == Model.Kind.RESTORE,
+                    model.edits(source()),
+                    later,
+                    edits);
             Incoming.Way back = new Incoming.Restore(undo.returning(file.columns(), file::row, 0));
             return new Meeting(undo.present(), new Incoming(file.columns(), file::row, base, back));
         }

@@ -44,7 +44,7 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         long version = draft.nextVersion();
         Lineage was = table.lineage();
         Merged merged = work.replacement().merged();
-        // The endings come first, so that they still meet the merge that named their keys before this one.
+        // The endings come first, so that they still show whether an earlier merge named their keys.
         List<Run> traces = Stream.concat(
                         work.rebased().endings().traces().stream(),
                         Stream.ofNullable(merged).map(Merged::traces))

@@ -361,7 +361,7 @@ final class TableWriter {
             // fault.
             LOG.debug("Edits to {} could not follow a commit in flight", name, e);
         } finally {
-            open.reversed().forEach(queue::addFirst);
+            Waiting.putBack(open, queue);
         }
     }
 

@@ -60,6 +60,16 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         return batch;
     }
 
+    /** Returns writes to the queue's front. They stay behind older ones, which a batch that they followed may have returned first. */
+    static void putBack(List<Waiting> batch, Deque<Waiting> queue) {
+        List<Waiting> front = new ArrayList<>();
+        while (!batch.isEmpty() && !queue.isEmpty() && queue.element().sinceMillis < batch.getFirst().sinceMillis) {
+            front.add(queue.remove());
+        }
+        front.addAll(batch);
+        front.reversed().forEach(queue::addFirst);
+    }
+
     /** Upkeep, drops, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** A table's rules, by the names of their columns. Those of a column that the table has lost rest until it returns. */
 public record ColumnRules(Map<String, ColumnRule> byColumn) {
@@ -48,13 +47,6 @@ public record ColumnRules(Map<String, ColumnRule> byColumn) {
             among(ruled, displaced.from()).map(byColumn::get).ifPresent(rule -> next.put(displaced.to(), rule));
         }
         return new ColumnRules(next);
-    }
-
-    /** The names of the columns that must not be empty. */
-    public Stream<String> required() {
-        return byColumn.entrySet().stream()
-                .filter(rule -> rule.getValue().required())
-                .map(Map.Entry::getKey);
     }
 
     /** The renames happen together. A column that brings a rule displaces one that rests under its new name. */

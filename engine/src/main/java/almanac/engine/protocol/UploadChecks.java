@@ -212,7 +212,7 @@ public final class UploadChecks {
     void requireNoMergeWithout(Table current, ColumnHistory.Added added) {
         Origin origin = upload.origin();
         if (origin != null && takesLaterMerges(current) && added.merges() > origin.merges()) {
-            throw misfit(current, "came without the column " + Problem.quote(added.column()));
+            throw misfit(current, "may have come without the column " + Problem.quote(added.column()));
         }
     }
 

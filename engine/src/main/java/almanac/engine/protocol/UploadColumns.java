@@ -88,7 +88,6 @@ public final class UploadColumns {
 
     /**
      * The columns that were added to the table while the upload was open, and that are not among these. Its commit keeps them.
-     * A retry takes the rules of its own time, and may not lack a column that those require.
      */
     public List<String> lacking(Table current, List<String> columns) {
         if (!current.exists() || current.widenedAt() <= opening.first()) {
@@ -96,7 +95,7 @@ public final class UploadColumns {
         }
         Set<String> named = Schema.folded(
                 Stream.concat(columns.stream(), renames(current).stream().map(Rename::from)));
-        named.addAll(Schema.folded(rules(current).required()));
+
         return current.lineage().columns().addedAfter(opening.first(), current.schema()).stream()
                 .map(ColumnHistory.Added::column)
                 .filter(added -> !named.contains(Schema.fold(added)))

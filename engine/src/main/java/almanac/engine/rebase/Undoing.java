@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps an undo from taking back what came after its upload. An edit that a repeat has settled is held again, since the file that
  * had its value goes. An edit that a merge has ended stays so, since the merge's row stays,
- * unless the merge could settle it only because the upload had agreed with it. Tasks only.
+ * but for the case that {@link Trace#leftOf} names. Tasks only.
  */
 final class Undoing {
     private final Node node;
@@ -88,6 +88,7 @@ final class Undoing {
         RebaseRule rule = standing(Long.MAX_VALUE / 2);
         // Its own file again settles at once just the places that it had agreed with.
         RebaseRule again = standing(0);
+        boolean broughtFile = keys.table().lineage().tenure().version() == terms.base();
         int[] back = new int[sources.length];
         IntStream.range(0, sources.length).forEach(cell -> back[sources[cell]] = cell);
         node.compute(() -> {
@@ -99,7 +100,8 @@ final class Undoing {
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
                 ValueAt own = at(rows.get(index));
                 again.meet(ValueAt.of(restored.encode()), ValueAt.of(notes.get(index)), own, own, none, none);
-                Entry unagreed = again.entry().toValue().entry(tableCells, row);
+                Entry unagreed =
+                        broughtFile ? again.entry().toValue().entry(tableCells, row) : Entry.clear(0, tableCells);
                 Entry left = traces.get(index)
                         .leftOf(restored.moved(back), unagreed.moved(back), terms.base(), now)
                         .moved(sources);

@@ -118,6 +118,21 @@ class ColumnChangesTest {
     }
 
     @Test
+    void soItMayIfARuleThatRestedRequiresIt() {
+        play(scene -> {
+            scene.replace("", "id,price,owner", "jug,10,red");
+            setRule(scene, "owner", REQUIRED);
+            scene.replace(CHANGING, "id,price", "jug,10");
+            Scene.OpenUpload open = scene.open(CHANGING, "id,price", "jug,11");
+            add(scene, "owner");
+
+            open.finish();
+
+            assertThat(rows(scene)).containsExactly(Map.of("id", "jug", "price", "11", "owner", ""));
+        });
+    }
+
+    @Test
     void openMergeFollowsARenameThroughLaterFiles() {
         play(scene -> {
             scene.replace("", "id,price", "jug,10");

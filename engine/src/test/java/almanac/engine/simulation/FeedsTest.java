@@ -14,6 +14,8 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Table;
+import almanac.reference.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -234,12 +236,62 @@ class FeedsTest {
             UploadResult wrong = scene.replace("", "id,a", "owed,mine", "agreedBefore,mine", "agreedByAMerge,mine");
             scene.replace(MERGE, "id,a", "agreedByAMerge,mine");
             scene.replace(MERGE, "id,a", "owed,new", "agreedBefore,new", "agreedByAMerge,new");
-            IntStream.range(0, 20).forEach(_ -> scene.replace(MERGE, "id,a", "owed,newer"));
+            IntStream.range(0, 20).forEach(_ -> scene.replace(MERGE, "id,a", "other,1"));
 
             scene.undo(wrong);
 
-            assertThat(scene.rows()).containsExactly("agreedBefore,new", "agreedByAMerge,new", "owed,mine");
+            assertThat(scene.rows()).containsExactly("agreedBefore,new", "agreedByAMerge,new", "other,1", "owed,mine");
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"13&on_clash=file", "13 14&overwrite_edits=true", "13 9 14"})
+    void undoBringsNoEditBackThatTheMergesWouldHaveEndedAnyway(String merges) {
+        assertThat(rowsAfter(merges, true)).isEqualTo(rowsAfter(merges, false)).doesNotContain("k,9");
+    }
+
+    @Test
+    @KnownBug("undo-leaves-a-settled-edit")
+    void undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith() {
+        assertThat(rowsAfter("13 14", true)).isEqualTo(rowsAfter("13 14", false));
+    }
+
+    @Test
+    @KnownBug("r1-vcol-2")
+    void undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12");
+            scene.patch("k", "a=9");
+            UploadResult wrong = scene.replace("", "id,a", "k,9");
+            for (int merge = 0; merge < 2; merge++) {
+                scene.passHours(7);
+                scene.replace(MERGE, "id,a", "k,9");
+            }
+            scene.replace(MERGE, "id,a", "k,12");
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).containsExactly("k,9");
+        });
+    }
+
+    /** An edit has 9. Each merge is a value and its options. A wrong file with that 9 may come before them, and is then undone. */
+    private static List<String> rowsAfter(String merges, boolean hasWrongFile) {
+        List<String> rows = new ArrayList<>();
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12");
+            scene.patch("k", "a=9");
+            UploadResult wrong = hasWrongFile ? scene.replace("", "id,a", "k,9") : null;
+            for (String merge : merges.split(" ", -1)) {
+                String value = merge.replaceAll("&.*", "");
+                scene.replace(MERGE + merge.substring(value.length()), "id,a", "k," + value);
+            }
+            if (wrong != null) {
+                scene.undo(wrong);
+            }
+            rows.addAll(scene.rows());
+        });
+        return rows;
     }
 
     @Test

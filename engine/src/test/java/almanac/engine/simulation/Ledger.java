@@ -259,7 +259,12 @@ final class Ledger {
         }
         incoming = merges == 0 ? sent : meanwhile.into(sent, renames);
         if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
-            LateUndo undo = meanwhile.undo(base, sent, table, renames);
+            LateUndo undo = meanwhile.undo(
+                    base,
+                    stepOf(base).replaced() != null && stepOf(base).replaced().beginsTenure(),
+                    sent,
+                    table,
+                    renames);
             table = table.with(undo.present());
             incoming =
                     incoming.with(undo.returning(incoming.columns(), incoming.file()::get, cluster.world.nowMillis()));

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 0, the newest version in it, or 0 if that is its run's; the age of {@code mergedAt} plus one, or 0;
  *     then the number of ended places, and for each its place and flags, its edit's version and the age of its end;
- *     then, unless all are 0, for each of those its {@code namedBefore}. Release 0.3.0-preview wrote none of these
+ *     then, unless all are false, for each of those its {@code mayReturn}. Release 0.3.0-preview wrote none of these
  * </pre>
  *
  * @param mergedAt the last merge that named the key, or 0
@@ -45,7 +45,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
 
     /**
      * @param version that of the edit
-     * @param namedBefore if a merge settled it, the last earlier merge that named the key. Otherwise, or if there is none, 0
+     * @param mayReturn whether it was settled by the first merge of the tenure to name its key, under terms that let a clash stand
      */
     public record Ended(
             int place,
@@ -54,11 +54,13 @@ public record Trace(long mergedAt, List<Ended> ended) {
             boolean isDeletion,
             boolean byMerge,
             boolean settled,
-            long namedBefore) {
+            boolean mayReturn) {
+        private Ended returning(boolean may) {
+            return new Ended(place, version, endedAt, isDeletion, byMerge, settled, may);
+        }
+
         private Ended after(long mergedAt) {
-            return byMerge && settled && namedBefore == 0 && mergedAt < endedAt
-                    ? new Ended(place, version, endedAt, isDeletion, true, true, mergedAt)
-                    : this;
+            return mergedAt > 0 && mergedAt < endedAt ? returning(false) : this;
         }
     }
 
@@ -74,7 +76,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
                         before.presence() == Presence.ABSENT,
                         isMerge,
                         !rule.ends(place),
-                        0))
+                        isMerge && !rule.ends(place) && rule.letsClashesStand()))
                 .toList();
         return ended.isEmpty() ? null : new Trace(0, ended).encode();
     }
@@ -138,9 +140,10 @@ public record Trace(long mergedAt, List<Ended> ended) {
      * named. It lacks the edits that those merges ended, and those that gave way to a later edit which has ended too. Their values stay
      * as copies, until the entry meets a file that has the row.
      *
-     * <p>An edit that was not agreed with before that upload, and that the next merge settled, owes its agreement to the upload. It comes back.
+     * <p>An edit that only the undone file had agreed with comes back, if the merge that settled it is the only one to have named
+     * its key. What several merges would have made of it is not known, so then it stays ended.
      *
-     * @param unagreed what {@code restored} holds without the places that its file agreed with
+     * @param unagreed what {@code restored} holds without the places that its file agreed with. Nothing, unless that upload began the tenure
      * @param now the key's entry. An edit that it holds has not ended, whatever an early round of a merge made of that
      *
      */
@@ -153,7 +156,7 @@ public record Trace(long mergedAt, List<Ended> ended) {
             // An early round of a merge may have ended an edit that another had taken over by the merge's commit.
             boolean isRestored = edit.byMerge
                     && heldSince(restored, edit.place) == edit.version
-                    && !(edit.settled && edit.namedBefore <= undone && heldSince(unagreed, edit.place) > 0);
+                    && !(edit.mayReturn && edit.endedAt == mergedAt && heldSince(unagreed, edit.place) > 0);
             if (edit.endedAt <= undone || !(isRestored || isLater) || heldSince(now, edit.place) == edit.version) {
                 continue;
             }
@@ -189,8 +192,8 @@ public record Trace(long mergedAt, List<Ended> ended) {
                                 | (each.settled ? SETTLED : 0))
                         .number(each.version)
                         .number(newest - each.endedAt));
-        if (ended.stream().anyMatch(each -> each.namedBefore > 0)) {
-            ended.forEach(each -> out.number(each.namedBefore));
+        if (ended.stream().anyMatch(Ended::mayReturn)) {
+            ended.forEach(each -> out.flag(each.mayReturn));
         }
         return new Value(Layer.Kind.INSERTS, out.toBytes());
     }
@@ -209,12 +212,12 @@ public record Trace(long mergedAt, List<Ended> ended) {
                     (flags & DELETION) != 0,
                     (flags & BY_MERGE) != 0,
                     (flags & SETTLED) != 0,
-                    0);
+                    false);
         });
         return new Trace(
                 age == 0 ? 0 : newest - age + 1,
                 in.hasMore()
-                        ? ended.stream().map(each -> each.after(in.number())).toList()
+                        ? ended.stream().map(each -> each.returning(in.flag())).toList()
                         : ended);
     }
 
