@@ -4,6 +4,7 @@ import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.protocol.Builders;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class MergePause implements AutoCloseable {
         }
     }
 
-    /** Returns once no live node holds one. */
+    /** Returns once no live node holds one. A builder whose disk hangs would hold its own for ever, so that doesn't count. */
     void awaitEnd() {
         List<Versioned<Claims.Claim>> pauses = node.catalog().stream(Claims.Claim.FAMILY, "", "")
                 .filter(each -> name.toString().equals(each.get().pausesMergesOf()))
@@ -51,8 +52,9 @@ public final class MergePause implements AutoCloseable {
     }
 
     private boolean isHeld(Versioned<Claims.Claim> pause) {
-        return node.await(node.calls()
-                .send(pause.get().node(), new Claims.Holds(pause.key()), ASK_MILLIS)
-                .exceptionally(_ -> false));
+        return new Builders(node.members(), node.catalog()).isSound(pause.get().node())
+                && node.await(node.calls()
+                        .send(pause.get().node(), new Claims.Holds(pause.key()), ASK_MILLIS)
+                        .exceptionally(_ -> false));
     }
 }

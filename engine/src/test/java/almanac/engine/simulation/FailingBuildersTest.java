@@ -11,6 +11,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
+import almanac.engine.upload.MergePause;
 import almanac.engine.upload.PartUploads;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -53,6 +54,30 @@ class FailingBuildersTest {
             assertThat(scene.rows()).hasSize(20);
             scene.cluster.machines.forEach(machine -> machine.disk.mend());
             scene.settle();
+        });
+    }
+
+    @Test
+    void mergeWaitsForNoPurgeOnABuilderWhoseScratchDiskHangs() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            Machine hung = scene.cluster.with(Role.BUILD).stream()
+                    .filter(machine -> !machine.equals(scene.front))
+                    .findFirst()
+                    .orElseThrow();
+            MergePause pause = new MergePause(hung.engine.node(), TABLE);
+            scene.outside.await(hung.serve(_ -> {
+                pause.begin();
+                return true;
+            }));
+            var merge = scene.outside.spawn(() -> scene.replace("mode=merge", "id,a", "merged,1"));
+            scene.outside.sleep(3000);
+            assertThat(merge).isNotDone();
+
+            hung.disk.hang();
+
+            scene.cluster.within(10_000, "the merge has ended", merge::isDone);
+            assertThat(scene.rows()).contains("merged,1");
         });
     }
 
