@@ -1,7 +1,7 @@
 # Store disks that were replaced in turn come back together
 
 Names: three-old-stores
-State: fixed
+State: open
 
 ## Who found it
 
@@ -23,7 +23,7 @@ Having the peers remember the tags was dropped: with three store nodes, the defa
 
 A folder that is enrolled reconciles anew. Before, an empty node that had compared itself with other empty ones was ready as soon as one real disk was back, and so could settle before it had copied that disk. That was read in the code.
 
-What remains: the writes are saved only if a stand-in folder still exists. A snapshot of the present folder has its tag, so three such rollbacks at once go unnoticed, as the README says. Two replaced disks at once are admitted as two lost ones are.
+What remains: the writes are saved only if a stand-in folder still exists. A snapshot of the present folder has its tag, so three such rollbacks at once go unnoticed, as the README says. So the bug is only narrowed. A fix looks possible and was not tried, for lack of time: the map could note how far each folder has synced, and a folder behind that would count as replaced. Two replaced disks at once are admitted as two lost ones are.
 
 ## Cost
 
@@ -31,4 +31,4 @@ After each start a store node takes puts only once it has heard from the pointer
 
 ## Test
 
-`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which was the expected failure, now also with three nodes and with the cure. Two more there cover disks that come back in turn, and the command. `AdmissionTest` has the rule, and `StoreErasTest.folderInDoubtIsOnlyRead` the node that is held back.
+`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which was the expected failure, now also with three nodes and with the cure. Two more there cover disks that come back in turn, and the command. `AdmissionTest` has the rule, and `StoreErasTest.folderInDoubtIsOnlyRead` the node that is held back. `EmptyStoresTest.storeIsRefusedWhenThreeDisksAreRolledBackAtOnce` shows what remains, and is expected to fail.

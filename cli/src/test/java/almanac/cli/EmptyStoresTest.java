@@ -10,6 +10,7 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.engine.core.Role;
+import almanac.reference.KnownBug;
 import almanac.server.backup.Backup;
 import almanac.server.backup.Tally;
 import almanac.server.backup.Target;
@@ -196,6 +197,21 @@ class EmptyStoresTest {
         cluster.kill(cluster.config().nodes().getFirst().id());
         cluster.up();
         assertThat(prices.get("b").row()).contains(Map.of("sku", "b", "price", "2"));
+    }
+
+    @Test
+    @KnownBug("three-old-stores")
+    void storeIsRefusedWhenThreeDisksAreRolledBackAtOnce() throws Exception {
+        start(3);
+        cluster.killAll();
+        for (NodeConfig store : threeStores()) {
+            FrozenFormatsTest.copy(disk(store), home.resolve(store.id()));
+        }
+        cluster.up();
+        createPrices();
+        putBackAtOnce();
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
     }
 
     @Test
