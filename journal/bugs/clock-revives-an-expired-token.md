@@ -1,6 +1,6 @@
 # A clock that was set back revived an expired token
 
-Names: clock-revives-an-expired-token
+Names: clock-revives-an-expired-token, r1-vcore-1
 State: fixed
 
 ## Who found it
@@ -17,7 +17,8 @@ Expiry went by each node's wall clock alone.
 
 ## Fix
 
-Each node also runs a timer for each expiring token, on its monotonic time. That holds on a node that is cut off, but ends with the process. So once the timers of most nodes that answer have run out, the token is revoked through the log, which takes about a second.
+Each node also runs a timer for each expiring token, on its monotonic time. That holds on a node that is cut off, but ends with the process. So once the timers of most members have run out, the token is revoked through the log, which takes about a second.
+At first a majority of those that answered was enough. An independent tester, which is a model, then had one node with a wrong clock revoke a sound token while the others were silent for 2 s.
 
 | Other design | Why not |
 |---|---|
@@ -33,4 +34,4 @@ A node that starts with its clock ahead ends tokens that much early until it res
 
 ## Test
 
-`TokenExpiryTest`. Two of its tests failed without the fix, and the third guards against clocks that run ahead.
+`TokenExpiryTest`. Two of its tests failed without the fix, one guards against clocks that run ahead, and one failed with the first majority.

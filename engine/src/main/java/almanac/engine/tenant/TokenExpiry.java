@@ -93,7 +93,7 @@ public final class TokenExpiry {
                                 * answers.stream()
                                         .filter(answer -> answer.contains(id))
                                         .count()
-                        > answers.size())
+                        > asked.size())
                 .toList();
         if (!agreed.isEmpty()) {
             tokens.revokeEach(agreed);

@@ -7,6 +7,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.members.Policy;
 import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
@@ -104,6 +105,20 @@ class RemovalsTest {
     /** The members as format 4 stored them. */
     record Earlier(
             long epoch, List<Membership.Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {}
+
+    @Test
+    @KnownBug("sole-voter-degraded-after-the-upgrade")
+    void removalOfAServingNodeByAnEarlierReleaseSaysNothingOfTheVoters() {
+        play((_, fleet) -> {
+            Membership now = fleet.membership().without("pointer-3");
+            Earlier stored =
+                    new Earlier(now.epoch(), now.nodes(), List.of("pointer-1"), now.stores(), List.of("serve-9"));
+
+            Membership opened = Membership.FAMILY.decoder().apply(Cbor.encode(stored));
+
+            assertThat(opened.hasReplicated(Role.POINTER)).isFalse();
+        });
+    }
 
     @Test
     void soleVoterThatAnEarlierReleaseLeftGetsItsSpareBack() {

@@ -66,6 +66,21 @@ class TokenExpiryTest {
         });
     }
 
+    @Test
+    void nodeThatStartedWithItsClockAheadRevokesNothingWhileTheOthersAreSilent() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine wrong = scene.cluster.machine("build-1");
+            scene.network.holdRequests(
+                    Scene.starting("Which-expired").and(message -> !message.to().equals(wrong.id)));
+
+            restartWithClock(wrong, HOUR_MILLIS);
+            scene.outside.sleep(5000);
+
+            assertThat(scene.cluster.machines).allMatch(machine -> machine == wrong || knows(machine, token));
+        });
+    }
+
     private static void restartWithClock(Machine machine, long aheadMillis) {
         machine.crash();
         machine.start();

@@ -29,6 +29,9 @@ public final class RangeColumn {
     private final String name;
     private final List<Row> rows = new ArrayList<>();
 
+    /** The keys among and before those rows that have a length of their own, so that no number beside them can be one. */
+    private long networks;
+
     public RangeColumn(String name) {
         this.name = name;
     }
@@ -52,7 +55,11 @@ public final class RangeColumn {
 
     /** Leaves out a row that says nothing either way, such as one whose range would be of a single address. */
     public void add(String key, String cell, long line) {
-        Point address = key.indexOf('/') < 0 ? IpPrefixes.pointOf(key) : null;
+        if (key.indexOf('/') >= 0) {
+            networks++;
+            return;
+        }
+        Point address = IpPrefixes.pointOf(key);
         if (address == null || cell.equals("1") || cell.replace("/", "").equals(Integer.toString(address.bits()))) {
             return;
         }
@@ -65,6 +72,7 @@ public final class RangeColumn {
 
     /** Takes the rows of the same column further on. */
     public void addAll(RangeColumn later, LongUnaryOperator lineOf) {
+        networks += isFull() ? 0 : later.networks;
         later.rows.stream()
                 .limit(JUDGED_ROWS - rows.size())
                 .map(row -> new Row(row.key, row.cell, row.address, row.other, lineOf.applyAsLong(row.line)))
@@ -91,7 +99,7 @@ public final class RangeColumn {
     }
 
     private @Nullable Row firstOfMost(Predicate<Row> test) {
-        return firstOf(test, rows.size() / 2 + 1);
+        return networks > rows.size() && !isFull() ? null : firstOf(test, rows.size() / 2 + 1);
     }
 
     private @Nullable Row firstOf(Predicate<Row> test, int fewest) {
