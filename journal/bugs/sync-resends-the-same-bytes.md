@@ -1,7 +1,7 @@
 # `almanac sync` committed the same bytes again, over an undo and later merges
 
 Names: connect-3, contracts-5, contracts-4
-State: fixed
+State: open
 
 ## Who found it
 
@@ -20,6 +20,8 @@ Validators stood for the content. And `If-Modified-Since` gets 304 for any earli
 Only the digest of the bytes tells a change, at any address, so a renewed signature sends nothing either. A bucket's tag now holds that digest too. Validators only save a reading, and hold only for the address that a redirect led to. `If-Modified-Since` is no longer sent: the reply's headers are compared, and its body is dropped.
 
 Tags of 0.3.0-preview still match. Its tag for a bucket has no digest, so objects that are written again with the same bytes are sent once more, the first time after the upgrade.
+
+Names that sort in another order still make a version: see r1-vsync-4. This fix also brought r1-vsync-1.
 
 ## Cost
 

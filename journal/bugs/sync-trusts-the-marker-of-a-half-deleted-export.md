@@ -19,7 +19,7 @@ Nothing ties a marker to its files. The listing is the very one that a smaller e
 
 These cases no longer load: a deletion that goes on during the watch of 5 s, or of 30 s if there are fewer files than last time; a marker that this process has seen beside more files; and numbered files that have lost their first part, which is what a deletion in the order of the names leaves. The script connect-2 is of the last kind, and is right.
 
-What stays open is a deletion that stops for longer than the watch, before the marker, in an export that this process never saw whole. It takes a first load, files without numbers, or a deletion that spares the first part.
+What stays open is a deletion that stops for longer than the watch, before the marker, in an export that this process never saw whole. It takes a first load, files without numbers, or a deletion that spares the first part. An export with unchanged bytes that only an earlier process saw whole is such a one: see r1-vsync-1.
 
 | Way | Why not |
 |---|---|

@@ -1,7 +1,7 @@
 # `almanac upload` committed a folder, or a file on standard input, that was still being written
 
 Names: r1-client-7, folder-not-listed-again
-State: fixed
+State: open
 
 ## Who found it
 
@@ -18,6 +18,8 @@ A file on standard input was spared a pipe's guard, and had no stamp. A folder w
 ## Fix
 
 Standard input has a file's stamp if it is one. A folder is listed again before the commit is asked for. For a folder with one small file, that is before its one request.
+
+A file that is added during that request still goes unnoticed: see r1-vsync-3.
 
 ## Cost
 

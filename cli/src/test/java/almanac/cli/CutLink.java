@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proxy to one node that breaks at one request. From then on it answers with a page of its own, at which a client gives up
@@ -30,10 +31,21 @@ final class CutLink implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Pattern request;
     private final Point point;
+    private final @Nullable Runnable insteadOfCut;
     private volatile boolean isCut;
 
     /** @param request matches the start of the request's line */
     CutLink(URI node, String request, Point point) throws IOException {
+        this(node, request, point, null);
+    }
+
+    /** Never breaks, but holds each such request back until {@code meanwhile} has run. */
+    static CutLink holding(URI node, String request, Runnable meanwhile) throws IOException {
+        return new CutLink(node, request, Point.BEFORE_REQUEST, meanwhile);
+    }
+
+    private CutLink(URI node, String request, Point point, @Nullable Runnable insteadOfCut) throws IOException {
+        this.insteadOfCut = insteadOfCut;
         this.request = Pattern.compile(request);
         this.point = point;
         Thread.startVirtualThread(() -> {
@@ -72,7 +84,11 @@ final class CutLink implements AutoCloseable {
                 }
                 String text = new String(buffer, 0, length, ISO_8859_1);
                 boolean begins = request.matcher(text).lookingAt();
-                isChosen |= begins;
+                if (begins && insteadOfCut != null) {
+                    insteadOfCut.run();
+                } else {
+                    isChosen |= begins;
+                }
                 losesReply.set(isChosen && point == Point.BEFORE_REPLY);
                 boolean awaitsBody = point == Point.MID_REQUEST
                         && begins

@@ -201,6 +201,36 @@ class RerunTest {
     }
 
     @Test
+    @KnownBug("r1-vsync-3")
+    void aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting() throws Exception {
+        Files.createDirectory(almanac.home().resolve("lone"));
+        almanac.write("lone/1.csv", "sku,note\nk1,a\n");
+        Runnable add = () -> assertDoesNotThrow(() -> almanac.write("lone/2.csv", "sku,note\nk2,a\n"));
+        URI node = cluster.nodes().config().node("build-1").url();
+        try (CutLink link = CutLink.holding(node, COMMIT + "|PUT \\S+/parts/", add)) {
+            Installation.Result run = upload("acme/lone-file lone --token-file data/admin.token --url " + link.url());
+            assertThat(run.exit())
+                    .as(
+                            "the exit code, with a second file: %s",
+                            Files.exists(almanac.home().resolve("lone/2.csv")))
+                    .isNotZero();
+        }
+    }
+
+    @Test
+    @KnownBug("r1-vsync-5")
+    void anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff() throws Exception {
+        Table table = cluster.client().table("acme/next-pipe");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        cut("acme/next-pipe - --whole < <(cat rerun-b.csv)", "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST)
+                .expect(Exit.UNAVAILABLE);
+        table.merge(Csv.of("sku,note\nk1,merged\n"));
+
+        long version = versionOf("acme/next-pipe - --whole < <(cat rerun-a.csv)");
+        assertThat(table.get("k1", version).row()).contains(Map.of("sku", "k1", "note", "a"));
+    }
+
+    @Test
     @KnownBug("rerun-without-its-state-folder")
     void aRerunWithNeitherAKeyNorItsStateFolderCommitsOnce(@TempDir Path elsewhere) throws Exception {
         loseReply("acme/fresh-container rerun-a.csv");

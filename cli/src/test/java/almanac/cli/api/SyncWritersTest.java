@@ -173,6 +173,29 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    @KnownBug("r1-vsync-1")
+    void exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted() {
+        export(1);
+        pass(prefix(), "");
+        export(1);
+        s3.put(marker(), "again");
+        pass(prefix(), "");
+        s3.delete(key(3));
+        pass(prefix(), "");
+        assertHolds(1);
+    }
+
+    @Test
+    @KnownBug("r1-vsync-4")
+    void sameFilesUnderNamesInAnotherOrderMakeNoVersion() {
+        export(1);
+        pass(prefix(), "");
+        PARTS.forEach(part -> s3.put(key(3 - part), HEADER + rowsOf(1, part)));
+        s3.put(marker(), "again");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UNCHANGED);
+    }
+
+    @Test
     void exportWithFewerFilesIsLoaded() {
         export(1);
         pass(prefix(), "");
