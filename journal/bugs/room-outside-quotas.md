@@ -1,7 +1,7 @@
 # A tenant could take room that no quota counted
 
 Names: room-outside-quotas, dropped-pointers-fill-nodes
-State: fixed
+State: open
 
 ## Who found it
 
@@ -18,10 +18,14 @@ Use was the present tables and the history of their edits, and nothing else.
 
 ## Fix
 
-The trail counts in `history_bytes`. The rest is kept for the way back, and to count all of it would break three promises: that a drop frees room, that a nightly file works at the limit, and that an abandoned upload stops no other.
-To refuse restores would break a fourth. So each kind is free up to three times the quota, and counts beyond that. A tenant may have 10,000 more dropped names than tables. `docs/run/quotas.md` has the table.
+All but the trail is kept for the way back, and to count all of it would break three promises: that a drop frees room, that a nightly file works at the limit, and that an abandoned upload stops no other.
+To refuse restores would break a fourth. So each kind but rewritten files is free up to three times the quota, and counts beyond that. A tenant may have 10,000 more dropped names than tables. `docs/run/quotas.md` has the table.
 
 A tenant can therefore still hold several times its quota, and restores can make that much live, after which its uploads are refused. What changed is that there is a bound.
+
+## What is open
+
+The trail of merges and rewritten files count toward no quota. Counting them refused uploads that the manual allows (`r1-vback-1`, `r1-vback-2`), and was undone. The rest, `dropped-pointers-fill-nodes` too, is fixed.
 
 ## Cost
 
@@ -30,4 +34,4 @@ A tenant that uses new names for good must in the end reuse some, or have `table
 
 ## Test
 
-In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard.
+In `HardQuotasTest`, one for each kind but rewritten files, which `BaseTest` sorts, and `nightlyFilesThatFillTheQuotaGoOn` as a guard. `trailOfMergesCountsUntilTheNextFile` is an expected failure.

@@ -152,6 +152,14 @@ class BackupTargetTest {
     }
 
     @Test
+    void emptyLockOfACopiedFolderIsTaken() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            bucket.change("prod/lock", _ -> new FakeBucket.File(""));
+            assertThat(backUp(bucket, "prod", "any")).isTrue();
+        }
+    }
+
+    @Test
     void backupReplacesAnObjectThatHasRottedInABucket() throws Exception {
         try (FakeBucket bucket = new FakeBucket(true)) {
             assertThat(backUp(bucket, "prod", "any")).isTrue();

@@ -22,6 +22,7 @@ import almanac.client.WriteOptions;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.port.ObjectStore;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
@@ -357,6 +358,32 @@ class BackupTest {
     /** The store node has its own copy of the folder, and so of the secret, as on a separate machine. */
     @Test
     void recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes() throws Exception {
+        failRecoveryInItsLastSteps();
+
+        assertThat(almanac.run("recover saved --dir new --above-version " + (1L << 52))
+                        .expect(Exit.FAILED)
+                        .err())
+                .contains("not far above");
+
+        assertThat(almanac.ok("recover saved --dir new --json")
+                        .json()
+                        .required("tables")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug("r1-vback-5")
+    void rerunOfARecoveryNoticesAnEmptiedStoreOnAnotherMachine() throws Exception {
+        failRecoveryInItsLastSteps();
+        LocalCluster machine = clusters.getLast();
+        machine.killAll();
+        Files.move(almanac.home().resolve("machine/node-1"), almanac.home().resolve("emptied"));
+
+        assertThat(almanac.run("recover saved --dir new").out()).doesNotContain("Recovered");
+    }
+
+    private void failRecoveryInItsLastSteps() throws Exception {
         LocalCluster lost = started("lost", "");
         connect(lost, lost.config().adminToken()).table("acme/prices").replace(Csv.of("sku,price\njug,12\n"));
         almanac.ok("backup saved --dir lost");
@@ -378,12 +405,6 @@ class BackupTest {
                 .content()
                 .doesNotContain(machine.config().secret());
         Files.delete(halfRenewed);
-
-        assertThat(almanac.ok("recover saved --dir new --json")
-                        .json()
-                        .required("tables")
-                        .asInt())
-                .isEqualTo(1);
     }
 
     @Test

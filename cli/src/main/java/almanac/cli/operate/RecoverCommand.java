@@ -86,6 +86,9 @@ public final class RecoverCommand implements Callable<Integer> {
                 : LocalCluster.createUnformatted(dir, layout(recovery));
         Recovery.requireNew(cluster.config());
         requireTlsAsBefore(recovery, cluster.config());
+        if (aboveVersion != null && !cluster.isOnThisMachine()) {
+            Recovery.requireAbove(cluster.config(), aboveVersion);
+        }
         Tally checked = new Tally();
         try (Progress _ = BackupCommand.showing("Checking", checked)) {
             recovery.verify(checked);
@@ -168,6 +171,7 @@ public final class RecoverCommand implements Callable<Integer> {
     private static Recovery.Result loadHere(Recovery recovery, long version, LocalCluster cluster)
             throws IOException, InterruptedException {
         cluster.requireFreePorts();
+        Recovery.startOver(cluster.config());
         try {
             for (NodeConfig node : cluster.config().with(Role.STORE)) {
                 cluster.launch(node.id());

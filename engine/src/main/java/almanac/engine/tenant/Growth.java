@@ -25,9 +25,7 @@ public enum Growth {
                                     TABLES,
                                     before.exists() ? 0L : 1L,
                                     BYTES,
-                                    after.base().file().bytes()
-                                            - before.bytes()
-                                            - Math.max(0, before.trailBytes() - after.trailBytes()));
+                                    after.base().file().bytes() - before.bytes());
                         case COLUMNS -> Map.of(BYTES, after.bytes() - before.bytes());
                         case EDIT, EXPIRY, RESTORE, DROP, RECOVER -> Map.of();
                     });

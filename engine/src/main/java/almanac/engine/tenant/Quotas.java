@@ -10,13 +10,11 @@ import almanac.engine.core.Limit;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
-import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +35,7 @@ public final class Quotas {
 
     private static final int MAX_NAMES = 10_000;
 
-    /** What the history keeps of dropped tables, and of files that were written anew, counts only beyond so many quotas. */
+    /** Dropped tables that can be restored count only beyond so many quotas. */
     private static final int FREE_QUOTAS = 3;
 
     /** A dropped table's name keeps its version for good. A tenant may have this many more of those than it may have tables. */
@@ -45,20 +43,11 @@ public final class Quotas {
 
     /**
      * @param tables the bytes of each current table, by name
-     * @param pasts of each name that has one
-     * @param historyBytes those of edits and merges, and of earlier files as far as they count
+     * @param earlierFiles the bytes of each name's earlier files, if it has any
+     * @param historyBytes those of edits, and of earlier files as far as they count
      * @param bytes all that counts
      */
-    public record Usage(Map<String, Long> tables, Map<String, Past> pasts, long historyBytes, long bytes) {}
-
-    /**
-     * What a name keeps beside its present rows.
-     *
-     * @param trailBytes of its merges
-     */
-    public record Past(long trailBytes, Base.Earlier earlier) {
-        private static final Past NONE = new Past(0, new Base.Earlier(0, 0));
-    }
+    public record Usage(Map<String, Long> tables, Map<String, Long> earlierFiles, long historyBytes, long bytes) {}
 
     /** @param generation of the tenant's record, which tells it from an earlier one of its name */
     private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
@@ -100,13 +89,12 @@ public final class Quotas {
     /** The bytes that an upload may give a table. What it replaces doesn't count, so a full tenant can still shrink. */
     public long roomFor(TableName table) {
         Usage usage = usage(table.tenant());
-        Past own = usage.pasts().getOrDefault(table.toString(), Past.NONE);
-        long fileBytes = sum(usage.pasts(), past -> past.earlier().fileBytes());
+        long own = usage.earlierFiles().getOrDefault(table.toString(), 0L);
+        long fileBytes = sum(usage.earlierFiles());
         long others = usage.bytes()
                 - usage.tables().getOrDefault(table.toString(), 0L)
-                - Math.min(own.trailBytes(), storageBytes(table))
                 - countedOfFiles(table.tenant(), fileBytes)
-                + countedOfFiles(table.tenant(), fileBytes - own.earlier().fileBytes());
+                + countedOfFiles(table.tenant(), fileBytes - own);
         long room = storageBytes(table) - others;
         if (room <= 0) {
             throw noRoom(table);
@@ -233,7 +221,7 @@ public final class Quotas {
     /** A table that can't be read counts as empty, so that it holds up no other. */
     private Usage measure(String tenant, List<Versioned<Pointer>> tables) {
         Map<String, Long> bytes = new HashMap<>();
-        Map<String, Past> pasts = new HashMap<>();
+        Map<String, Long> earlierFiles = new HashMap<>();
         long[] editBytes = {0};
         Horizon horizon = Horizon.of(node.catalog());
         long expiredBefore = horizon.history().expiredBefore();
@@ -246,22 +234,16 @@ public final class Quotas {
                 Table table = node.snapshots().at(pointer.get());
                 bytes.replace(pointer.name(), table.bytes());
                 editBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
-                Past past = new Past(
-                        table.trailBytes(),
-                        table.base().earlier(expiredBefore, horizon.undo().expiredBefore()));
-                if (!past.equals(Past.NONE)) {
-                    pasts.put(pointer.name(), past);
+                long fileBytes = table.base()
+                        .earlier(expiredBefore, horizon.undo().expiredBefore())
+                        .fileBytes();
+                if (fileBytes > 0) {
+                    earlierFiles.put(pointer.name(), fileBytes);
                 }
             });
         });
-        long historyBytes = editBytes[0]
-                + sum(pasts, Past::trailBytes)
-                + countedOfFiles(tenant, sum(pasts, past -> past.earlier().fileBytes()))
-                + beyond(
-                        FREE_QUOTAS,
-                        limits.of(tenant, Limit.STORAGE_BYTES),
-                        sum(pasts, past -> past.earlier().rewrittenBytes()));
-        return new Usage(bytes, pasts, historyBytes, bytes.values().stream().reduce(historyBytes, Long::sum));
+        long historyBytes = editBytes[0] + countedOfFiles(tenant, sum(earlierFiles));
+        return new Usage(bytes, earlierFiles, historyBytes, historyBytes + sum(bytes));
     }
 
     /** Earlier files, those of dropped tables too, are free up to what nightly files that fill the quota would leave. */
@@ -273,8 +255,8 @@ public final class Quotas {
         return Math.max(0, used - times * Math.min(quota, used));
     }
 
-    private static long sum(Map<String, Past> pasts, ToLongFunction<Past> bytes) {
-        return pasts.values().stream().mapToLong(bytes).sum();
+    private static long sum(Map<String, Long> bytes) {
+        return bytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private AlmanacException past(String tenant, Limit limit, String cure) {

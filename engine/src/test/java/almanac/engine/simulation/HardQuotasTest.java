@@ -20,6 +20,7 @@ import almanac.engine.protocol.UploadResult;
 import almanac.engine.tenant.Crowding;
 import almanac.engine.tenant.Quotas;
 import almanac.engine.tenant.Room;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -214,6 +215,7 @@ class HardQuotasTest {
     }
 
     @Test
+    @KnownBug("room-outside-quotas")
     void trailOfMergesCountsUntilTheNextFile() {
         Scene.small(scene -> {
             scene.replace("", Scene.file(200, "1"));
@@ -222,6 +224,23 @@ class HardQuotasTest {
 
             scene.replace("", Scene.file(200, "3"));
             assertThat(usage(scene).historyBytes()).isZero();
+        });
+    }
+
+    @Test
+    void mergesThatChangeNoSizeLeaveRoomForNightlyFiles() {
+        Scene.small(scene -> {
+            for (int name = 0; name < 2; name++) {
+                scene.send(scene.upload(named(name), "", Scene.file(200, "0")));
+            }
+            limit(scene, Limit.STORAGE_BYTES, usage(scene).bytes() * 11 / 10);
+            for (int merge = 1; merge < 10; merge++) {
+                scene.send(scene.upload(named(0), "mode=merge", Scene.file(200, Integer.toString(merge))));
+            }
+
+            assertThat(usage(scene).historyBytes()).isZero();
+            scene.send(scene.upload(named(1), "", Scene.file(200, "1")));
+            scene.send(scene.upload(named(0), "", Scene.file(200, "1")));
         });
     }
 

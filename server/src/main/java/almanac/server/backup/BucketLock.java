@@ -66,7 +66,9 @@ final class BucketLock implements Closeable {
 
     void take() throws IOException {
         Optional<Bucket.Text> found = bucket.readText(NAME);
-        if (found.filter(lock -> !lock.text().matches("[0-9a-f-]{36} -?[0-9]+")).isPresent()) {
+        // An empty one came with a copy of a folder on a disk.
+        if (found.filter(lock -> !lock.text().matches("([0-9a-f-]{36} -?[0-9]+)?"))
+                .isPresent()) {
             throw new BackupException(
                     bucket.locate(NAME) + " is another program's file. Give the backups a prefix of their own");
         }

@@ -162,6 +162,24 @@ public final class Recovery {
         return VersionJump.choose(System.currentTimeMillis(), new VersionJump.Known(wallMillis, used), declared);
     }
 
+    /** Makes a rerun load everything again, for which the store nodes must have the folder's present secret. */
+    public static void startOver(ClusterConfig cluster) throws IOException {
+        Unfinished mark = Unfinished.of(cluster);
+        if (mark.loaded().isPresent()) {
+            mark.begin(mark.line());
+        }
+    }
+
+    /** Refuses a rerun that would only finish a recovery whose version is not far above the declared one. */
+    public static void requireAbove(ClusterConfig cluster, long declared) throws IOException {
+        Unfinished.Loaded loaded = Unfinished.of(cluster).loaded().orElse(null);
+        if (loaded != null && loaded.version() - VersionJump.LEAST_JUMP < declared) {
+            throw new BackupException("a recovery into " + cluster.folder()
+                    + " has only its last step left, and its version " + loaded.version()
+                    + " is not far above --above-version. Recover into a new folder and an empty store");
+        }
+    }
+
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
