@@ -23,13 +23,12 @@ That segment gets a name that no other put has. Under the usual one, it could ta
 
 A fourth model made the owners known without the object. When a claim ends, its committer saves a copy of all its shares' trailers, `ShareList`. A pack or segment that can't be rewritten now holds up only the erasures that have a share in it, and is deleted once all its shares are purged.
 
-A fifth model had the cleaner give such an object up. Once it has held up an erasure for half an hour, and none of it can be read, tables are moved out of its claim, and it is deleted. That costs other tables the earlier versions in it.
-It is not done while more than three claims are damaged, which points to a disk that may come back.
+A fifth model had the cleaner delete such an object after half an hour. That lost readable history of other tables (`r1-vback-4`), and was undone.
 
 ## What is open
 
-While another table's present version needs the object, it stays with its purged bytes, and the erasure stays pending, which is true. If the claim has no list, so does every later erasure: the claim is an earlier release's, its committer stopped before it ended, or the store was full.
-That table is damaged, and the wait ends when it is mended, dropped or overwritten. To delete the object sooner would end the only hope for saved rows. Two cures were thought through and not built. Store nodes could zero ranges of a replica that they hold for corrupt.
+Until it is mended, all its tables are purged or the history has passed it, the object stays with its purged bytes, and the erasure stays pending, which is true. If the claim has no list, so does every later erasure: the claim is an earlier release's, its committer stopped before it ended, or the store was full.
+To delete the object sooner would end the only hope for saved rows. Two cures were thought through and not built. Store nodes could zero ranges of a replica that they hold for corrupt.
 And each pack could have its list put beside it before its swap, which doubles the puts of every round of edits.
 
 | Way | Why not |
@@ -49,4 +48,4 @@ One more object for each claim, of about 15 bytes for each commit, and one more 
 `TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged`, and in `ErasedBytesTest`, `soundPacksAreErasedBesideOneThatCannotBeRead` and `damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged`. All fail without the fix.
 
 On a cluster with one store node, a byte of one tenant's segment was changed. Another tenant's erasure then ended in 114 s, and the first one's in 120 s after its deletion.
-`damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt` shows the giving up, and `historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore` its limit. The two open cases are expected failures in `ErasedBytesTest` and `TrueStatusTest`.
+`historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore` guards other tables' history. The open cases are expected failures in `ErasedBytesTest` and `TrueStatusTest`.

@@ -13,7 +13,7 @@ With one store node, a bit of a segment was flipped and a table in it purged. An
 
 ## Cause
 
-`Obstacles.giveUpOverdue` deletes an object only if its first and last bytes are lost, and store nodes serve a damaged segment's sound blocks. It is part of `damaged-pack-holds-up-erasures`.
+The cleaner gave an object up only if its first and last bytes were lost, and now gives none up (`r1-vback-4`). It is part of `damaged-pack-holds-up-erasures`.
 
 ## Fix
 

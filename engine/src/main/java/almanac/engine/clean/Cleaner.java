@@ -74,15 +74,13 @@ public final class Cleaner {
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
-    /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due.
-     * No present version needs the unnamed owners. */
+    /** What was seen beside a window. The erasures were recorded before the listings. The pointers are those that were due. */
     private record Look(
             Map<Long, List<Listed>> packs,
             boolean hasAllPacks,
             Map<Long, List<Listed>> segments,
             Horizon horizon,
             Set<Long> open,
-            Set<Long> unnamed,
             List<Versioned<Pointer>> pointers,
             List<Versioned<Erasure>> erasures,
             boolean onHold) {}
@@ -93,7 +91,6 @@ public final class Cleaner {
     private final Folder folder;
     private final Thinning thinning;
     private final Eraser eraser;
-    private final Obstacles obstacles;
     private final Suspects suspects = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
@@ -110,8 +107,7 @@ public final class Cleaner {
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
         this.absences = new Absences(node);
-        this.obstacles = new Obstacles(node);
-        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace(), obstacles);
+        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
         this.marks = new Marks(node);
     }
 
@@ -253,7 +249,6 @@ public final class Cleaner {
                 segments,
                 horizon,
                 open,
-                unnamed,
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
@@ -283,8 +278,7 @@ public final class Cleaner {
         strays.forget(look.pointers().stream()
                 .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
-        long claimsBefore = look.horizon().relocation().expiredBefore();
-        relocate(node.compute(() -> marks.needing(claimsBefore)), claimsBefore);
+        relocate(look.horizon().relocation().expiredBefore());
     }
 
     private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
@@ -310,9 +304,6 @@ public final class Cleaner {
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         if (absences.areOver()) {
             eraser.forget(erasures, look.horizon());
-        }
-        for (long claim : obstacles.giveUpOverdue(look.unnamed())) {
-            relocate(node.compute(() -> marks.naming(claim)), claim + 1);
         }
     }
 
@@ -395,7 +386,8 @@ public final class Cleaner {
     }
 
     /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
-    private void relocate(List<TableName> tables, long claimsBefore) {
+    private void relocate(long claimsBefore) {
+        List<TableName> tables = node.compute(() -> marks.needing(claimsBefore));
         long deadline = node.nowMillis() + node.settings().cleaningMillis();
         Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
             if (node.nowMillis() < deadline) {

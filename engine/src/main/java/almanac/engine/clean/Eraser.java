@@ -47,7 +47,6 @@ final class Eraser {
     private final ObjectStore store;
     private final Catalog catalog;
     private final Workspace workspace;
-    private final Obstacles obstacles;
 
     private record Form(Listed object, byte[] bytes) {}
 
@@ -59,8 +58,7 @@ final class Eraser {
 
     private final Map<Long, Label> labels = new HashMap<>();
 
-    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog, Workspace workspace, Obstacles obstacles) {
-        this.obstacles = obstacles;
+    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog, Workspace workspace) {
         this.workspace = workspace;
         this.scheduler = scheduler;
         this.store = store;
@@ -177,7 +175,7 @@ final class Eraser {
             List<Versioned<Erasure>> ready = pass.stream()
                     .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
                     .toList();
-            List<Versioned<Erasure>> ended = obstacles.unhindered(ready, stuck, choice);
+            List<Versioned<Erasure>> ended = new Obstacles(scheduler, store).unhindered(ready, stuck, choice);
             Tasks.forEach(
                     scheduler,
                     ended.size(),

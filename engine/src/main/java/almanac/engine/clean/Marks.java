@@ -36,9 +36,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +68,6 @@ final class Marks {
             long copyBytes,
             long committed,
             long newestOutcome) {
-        boolean names(long owner) {
-            return LongStream.of(owners).anyMatch(own -> own == owner)
-                    || kept.stream()
-                            .anyMatch(
-                                    each -> each.reach() != null && each.reach().names(owner));
-        }
-
         boolean isWhole() {
             return kept.stream().allMatch(each -> each.reach() != null);
         }
@@ -273,17 +264,8 @@ final class Marks {
 
     /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
     List<TableName> needing(long claimsBefore) {
-        return oldestFirst(reach -> reach.oldestClaim() < claimsBefore);
-    }
-
-    /** The tables that need the packs of that claim. */
-    List<TableName> naming(long claim) {
-        return oldestFirst(reach -> reach.names(claim));
-    }
-
-    private List<TableName> oldestFirst(Predicate<Reach> test) {
         return tables.entrySet().stream()
-                .filter(table -> test.test(table.getValue()))
+                .filter(table -> table.getValue().oldestClaim() < claimsBefore)
                 .sorted(Comparator.comparingLong((Map.Entry<String, Reach> table) ->
                                 table.getValue().oldestClaim())
                         .thenComparing(Map.Entry::getKey))

@@ -710,6 +710,7 @@ class ErasedBytesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @KnownBug("damaged-pack-holds-up-erasures")
     void damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt(boolean ownersAreKnown) {
         Scene.small(scene -> {
             TableName neighbour = purgeBesideANeighbourInADamagedSegment(scene, ownersAreKnown);
