@@ -141,6 +141,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The seeded simulation](simulation.md)
 - [Twins](twins.md)
 - [Bugs that the simulation and its tests found](bugs.md), and [an independent check before 0.3.0](checks-before-0-3-0.md)
+- [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md)
 - [The black-box checker](checker.md)
 - [One reference model for the rule for earlier edits](reference-model.md)
 - [Do the adapters keep the ports' contracts?](adapter-review.md)
