@@ -29,3 +29,36 @@ The other guards held in all of them. The job keeps 27 of the 32 cores busy. In 
 None of the other five met such a spell. Where fresh memory was slow, the job has taken 15 s, and an earlier build 28.
 
 The store's rows are 35% of the file, where they were 117%. With the edits, the kernel counted **51 to 53%** for the store's process (target 50%).
+
+## The bug round: d54d3681 beside 96c6bcdd
+
+A model ran the main job at its full size, 300 million rows (8.1 GB), on 96c6bcdd (before) and d54d3681 (after) in turn, three times each:
+
+```sh
+bin/almanac --version    # builds the checkout, untimed
+bin/almanac bench replace --copies-dir /dev/shm --sample 20k
+```
+
+The machine was a fresh virtual one with 32 cores of an AMD EPYC and 128 GiB. It ran nothing else, but its host was contended.
+There was no warm-up run, no run was left out, and nothing was tuned.
+
+**These runs neither show a cost nor rule one out.** The median was 12.44 s before (8.31 to 13.38) and 9.67 s after (8.51 to 11.81), which is inside the range before.
+The lower median is not evidence of a gain: the times broadly fell with the wait for the host's CPUs, and in each pair the older commit ran first and waited longer.
+The calmest pair, the last, took 8.31 s before and 8.51 after.
+
+| Run | Commit | Live, s | After the last byte, s | Lookup p99, ms | Edit visible p99, ms | The generator's lateness, p99, ms | Guards missed | Wrong or lost | Waited for the host, CPU s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 96c6bcdd | 13.38 | 2.20 | **23.4** | **893** | **14.0** | 5 | 0 | 1,543 |
+| 2 | d54d3681 | 11.81 | 2.28 | **24.1** | **138** | **10.8** | 5 | 0 | 454 |
+| 3 | 96c6bcdd | 12.44 | 2.61 | **25.9** | **189** | **13.7** | 5 | 0 | 635 |
+| 4 | d54d3681 | 9.67 | 1.52 | **7.8** | 79 | 3.7 | 2 | 0 | 162 |
+| 5 | 96c6bcdd | 8.31 | 1.33 | **7.6** | 94 | 3.4 | 2 | 0 | 115 |
+| 6 | d54d3681 | 8.51 | 1.59 | **7.9** | 72 | 3.7 | 2 | 0 | 79 |
+
+Bold figures in the table miss a guard. A p99 is that of the worst 10 s, on the replaced table or the others, which count as separate guards. The wait is over the whole run, loading included.
+
+**No run kept all the guards.** All six missed the 5 ms for lookups. The first three also missed the 100 ms for an edit to be visible, and the 5 ms for the generator's own lateness,
+so the machine was too busy for their figures to be trusted. No request failed or was refused while measuring.
+No answer was wrong or lost, of about 32.8 million checked in each run.
+
+Every run of both commits took over the target's limit of 8 s. The older commit did not repeat the 6.7 s of [docs/performance.md](../docs/performance.md#the-main-job) either, so these times don't compare with that figure.
