@@ -1,11 +1,11 @@
 # One host with a score got its file refused as ranges in two columns
 
 Names: r1-vsync-2, lone-host-taken-for-a-range
-State: open for a file of very few hosts and no networks. The rest is fixed
+State: fixed
 
 ## Who found it
 
-An independent tester of the fix for public-1, which is a model. A model worked on it.
+An independent tester of the fix for public-1, which is a model. Other models fixed it.
 
 ## How it showed
 
@@ -17,12 +17,12 @@ A column is judged by most of the rows whose keys are bare addresses, and one su
 
 ## Fix
 
-A number isn't doubted while more keys are networks than are bare addresses, unless 64 are bare. A lone host still is: it looks just like one range with its count, and the refusal names the option that settles it.
+A number isn't doubted while more keys are networks than are bare addresses, unless 64 are bare. Nor is it while chance could explain the keys: they must end in six zero bits in all, unless the column is named for a size or a mask.
 
 ## Cost
 
-A few ranges with counts among many networks load as single addresses.
+`10.0.0.64,26` alone is still refused, as a file that could mean two things, with the option that settles it. The other side of the line is [ranges-that-look-like-hosts](ranges-that-look-like-hosts.md).
 
 ## Test
 
-`RangeColumnTest`. Its first test failed without the fix, and its second is expected to fail.
+The first two tests of `RangeColumnTest`. Each failed without its fix.

@@ -25,7 +25,7 @@ Two leads were left as they are. Nested ranges that share a prefix get `duplicat
 
 ## Cost
 
-Hosts that look like ranges need `range_end=none`, as one host for each subnet with a gateway above it does. Files whose ranges all have two addresses, or mostly cross each other, look like hosts, and are noticed only by their names.
+Hosts that look like ranges need `range_end=none`, as one host for each subnet with a gateway above it does. Files whose ranges all have two addresses, or mostly cross each other, look like hosts, and are noticed only by their names. That remainder is [open](ranges-that-look-like-hosts.md).
 
 ## Test
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ public final class RangeColumn {
     private static final int JUDGED_ROWS = 64;
     private static final int LONGEST_ADDRESS = 45;
     private static final int BLOCK_BITS = 8;
+    private static final int TELLING_ZEROS = 6;
+    private static final Pattern EXTENT = Pattern.compile("(?i)addresses|hosts|ips|size|mask|prefix|cidr");
 
     /** @param other null unless the cell is an address of the key's family */
     private record Row(
@@ -99,7 +102,13 @@ public final class RangeColumn {
     }
 
     private @Nullable Row firstOfMost(Predicate<Row> test) {
-        return networks > rows.size() && !isFull() ? null : firstOf(test, rows.size() / 2 + 1);
+        // One host in eight has three low bits of zero, so a few may all start blocks by chance.
+        int zeros = rows.stream()
+                .filter(test)
+                .mapToInt(row -> row.address.value().setBit(BLOCK_BITS).getLowestSetBit())
+                .sum();
+        boolean mayBeChance = zeros < TELLING_ZEROS && !EXTENT.matcher(name).find();
+        return mayBeChance || (networks > rows.size() && !isFull()) ? null : firstOf(test, rows.size() / 2 + 1);
     }
 
     private @Nullable Row firstOf(Predicate<Row> test, int fewest) {

@@ -19,10 +19,31 @@ class RangeColumnTest {
     }
 
     @Test
-    @KnownBug("lone-host-taken-for-a-range")
     void oneHostAloneMakesNoScoreACountOfAddresses() {
         scores.add("192.0.2.16", "8", 2);
 
         assertThat(scores.doubt()).isNull();
+    }
+
+    @Test
+    void oneRangeIsDoubtedIfItIsAWholeBlockOrItsColumnSaysSo() {
+        RangeColumn sizes = new RangeColumn("pool_size");
+        sizes.add("192.0.2.16", "8", 2);
+        scores.add("192.0.2.0", "256", 2);
+
+        assertThat(sizes.doubt()).isNotNull();
+        assertThat(scores.doubt()).isNotNull();
+    }
+
+    /** The same bytes are the two ends of links between routers. */
+    @Test
+    @KnownBug("ranges-that-look-like-hosts")
+    void rangesOfTwoAddressesAreDoubted() {
+        RangeColumn ends = new RangeColumn("b");
+        for (int first = 0; first < 100; first += 2) {
+            ends.add("192.0.2." + first, "192.0.2." + (first + 1), first + 2);
+        }
+
+        assertThat(ends.doubt()).isNotNull();
     }
 }
