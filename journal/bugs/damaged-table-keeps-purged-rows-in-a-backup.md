@@ -1,15 +1,15 @@
-# One damaged table keeps all tables' purged rows in a followed folder
+# One damaged table kept all tables' purged rows in a followed folder
 
 Names: damaged-table-keeps-purged-rows-in-a-backup
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, by reading. Another model wrote the test.
+An independent tester, which is a model, by reading. Other models fixed it.
 
 ## How it showed
 
-While a table is damaged, a follower merges and deletes nothing. Rows that are purged from other tables stay in its folder beyond `--keep` hours, until that table is mended, replaced or dropped.
+While a table was damaged, a follower merged and deleted nothing. Rows that were purged from other tables stayed in its folder beyond `--keep` hours.
 
 ## Cause
 
@@ -17,12 +17,12 @@ An earlier point may be all that is left of the damaged table, and a point holds
 
 ## Fix
 
-None was built. To keep only the last point with that table would still keep the rows that were purged after it. A cure would save the damaged table apart from that point, in a file that `recover` and `--keep` know as such.
+Before the last point with a damaged table goes, `Rescues` saves that table alone, in an ordinary full backup that lists all others as lacking. It is written again whenever one of its tables is no longer damaged, and goes with the last. If that point can't be read either, the follower fails loudly and deletes nothing.
 
 ## Cost
 
-None.
+While a table is damaged, each tidying reads every point's header and that table's saved files.
 
 ## Test
 
-`FollowingBackupTest.purgedRowsLeaveTheFolderThoughAnotherTableIsDamaged`, which is expected to fail.
+`FollowingBackupTest.purgedRowsLeaveTheFolderThoughAnotherTableIsDamaged`, which also recovers the rescued table. It failed without the fix.

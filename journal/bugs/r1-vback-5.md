@@ -1,26 +1,28 @@
 # A rerun of a recovery skipped work that was needed
 
 Names: r1-vback-5
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model. Another model worked on it.
+An independent tester, which is a model. Other models fixed it.
 
 ## How it showed
 
-`recover` was killed in its last step. A rerun ignored a higher `--above-version`, and called an emptied store recovered.
+`recover` was killed in its last step. A rerun ignored a higher `--above-version`, and called an emptied store recovered. By reading, any run into a folder that was laid out already also ignored `--set`.
 
 ## Cause
 
-A rerun that found the note of a finished load compared only the backup's revision and line.
+A rerun that found the note of a finished load skipped the load, since the store nodes no longer took its secret.
 
 ## Fix
 
-On one machine, a rerun loads everything again, which costs that time. On separate machines, it refuses an `--above-version` that the loaded version is not far above.
+The shortcut is deleted. `recovery.unfinished` notes the secret before and after. A rerun that finds the new one puts the old one back, and loads everything again. A `--set` that differs from the folder's is refused.
 
-There an emptied store still goes unnoticed, since the running store nodes may have the old secret and can't be asked. The backup is unharmed: recover into a new folder.
+## Cost
+
+A rerun takes the whole time again. If the failed run had also renewed the CA, the store nodes need the folder again first.
 
 ## Test
 
-In `BackupTest`, `recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes` has the refusal, and `rerunOfARecoveryNoticesAnEmptiedStoreOnAnotherMachine` is an expected failure. The rerun on one machine has no test in the suite.
+In `BackupTest`, `rerunOfARecoveryFillsAnEmptiedStoreOnAnotherMachine` and `recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes`. Both failed without the fix.

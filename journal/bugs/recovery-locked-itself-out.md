@@ -17,7 +17,7 @@ The secrets were renewed before that step, and the running store nodes had the o
 
 ## Fix
 
-They are renewed last. Before that, `recovery.unfinished` notes that all else is done, and a rerun for separate machines that finds the note doesn't call the store.
+They are renewed last. A rerun [puts the earlier secret back](r1-vback-5.md).
 
 ## Cost
 

@@ -22,8 +22,8 @@ import almanac.client.WriteOptions;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.port.ObjectStore;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.SecretFile;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
@@ -280,7 +280,7 @@ class BackupTest {
         ClusterConfig config = new ClusterConfig(
                 almanac.home().resolve("cluster"), init("ports", "").config().nodes(), Map.of());
         config.write();
-        config.adminTokenFile().renew();
+        config.adminTokenFile().renew(SecretFile.random());
         clusters.add(LocalCluster.open(config.folder()));
         clusters.getLast().up();
         connect(clusters.getLast(), config.adminToken()).deleteTenant("other");
@@ -315,7 +315,7 @@ class BackupTest {
         almanac.ok("backup saved --dir prod");
         cluster.down();
         Path folder = cluster.config().folder();
-        cluster.config().adminTokenFile().renew();
+        cluster.config().adminTokenFile().renew(SecretFile.random());
         cluster.config().secretFile().offerNew();
         Map<Path, String> secrets = new HashMap<>();
         for (String name : List.of(
@@ -360,27 +360,38 @@ class BackupTest {
     void recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes() throws Exception {
         failRecoveryInItsLastSteps();
 
-        assertThat(almanac.run("recover saved --dir new --above-version " + (1L << 52))
-                        .expect(Exit.FAILED)
+        assertThat(almanac.run("recover saved --dir new --set on_clash=refuse")
+                        .expect(Exit.USAGE)
                         .err())
-                .contains("not far above");
+                .contains("with another on_clash");
 
-        assertThat(almanac.ok("recover saved --dir new --json")
-                        .json()
-                        .required("tables")
-                        .asInt())
-                .isEqualTo(1);
+        JsonNode recovered = almanac.ok("recover saved --dir new --json --above-version " + (1L << 52))
+                .json();
+
+        assertThat(recovered.required("tables").asInt()).isEqualTo(1);
+        assertThat(recovered.required("version").asLong()).isGreaterThan(1L << 52);
+        assertThat(almanac.home().resolve("new/cluster.secret"))
+                .content()
+                .doesNotContain(clusters.getLast().config().secret());
     }
 
     @Test
-    @KnownBug("r1-vback-5")
-    void rerunOfARecoveryNoticesAnEmptiedStoreOnAnotherMachine() throws Exception {
+    void rerunOfARecoveryFillsAnEmptiedStoreOnAnotherMachine() throws Exception {
         failRecoveryInItsLastSteps();
         LocalCluster machine = clusters.getLast();
         machine.killAll();
         Files.move(almanac.home().resolve("machine/node-1"), almanac.home().resolve("emptied"));
+        machine.launch("node-1");
 
-        assertThat(almanac.run("recover saved --dir new").out()).doesNotContain("Recovered");
+        almanac.ok("recover saved --dir new");
+
+        machine.down();
+        Files.move(
+                almanac.home().resolve("machine/node-1/store"), almanac.home().resolve("new/node-1/store"));
+        LocalCluster recovered = LocalCluster.open(almanac.home().resolve("new"));
+        clusters.add(recovered);
+        recovered.start("node-1");
+        assertThat(almanac.ok("export acme/prices --dir new").out().lines()).containsExactly("sku,price", "jug,12");
     }
 
     private void failRecoveryInItsLastSteps() throws Exception {

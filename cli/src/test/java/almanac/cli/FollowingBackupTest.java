@@ -10,7 +10,6 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
-import almanac.reference.KnownBug;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
@@ -204,11 +203,13 @@ class FollowingBackupTest {
     }
 
     @Test
-    @KnownBug("damaged-table-keeps-purged-rows-in-a-backup")
     void purgedRowsLeaveTheFolderThoughAnotherTableIsDamaged(@TempDir Path away) throws Exception {
-        admin.table("acme/later").replace(file(100_000, "lost"));
         admin.table("acme/purged").create("k", List.of("k", "v"));
         admin.table("acme/purged").put("key", Map.of("v", "to-be-forgotten"));
+        admin.table("acme/later").replace(file(100_000, "saved"));
+        follow(Map.of(), "saved --keep 1");
+        kill(followers.removeLast());
+        admin.table("acme/later").replace(file(100_000, "lost"));
         LocalCluster cluster = clusters.getFirst();
         cluster.down();
         moveUploadedFiles(
@@ -218,16 +219,30 @@ class FollowingBackupTest {
 
         admin.table("acme/purged").delete("key");
         almanac.ok("table purge acme/purged --dir lost --yes");
-        // Without damage, the merge and the tidying end within these steps.
-        for (int step = 0; step < 5; step++) {
-            Path last = newestPoint();
-            admin.table("acme/purged").put("other", Map.of("v", "step " + step));
-            Installation.await("a step follows", () -> !newestPoint().equals(last));
-        }
 
-        assertThat(folderHolds("to-be-forgotten"))
-                .as("the purged value is in the folder")
-                .isFalse();
+        Installation.await("the purge reaches the backup", () -> !folderHolds("to-be-forgotten"));
+        Path copy = almanac.home().resolve("copy");
+        kill(followers.removeLast());
+        FrozenFormatsTest.copy(almanac.home().resolve("saved"), copy);
+        List<Path> rescues = rescues();
+        assertThat(rescues).hasSize(1);
+        cluster.down();
+        moveUploadedFiles(
+                away, cluster.config().folderOf(cluster.config().node("node-1")).resolve("store/large"));
+        cluster.up();
+        follow(Map.of(), "saved --keep 1");
+        Installation.await("the mended table's rescue goes", () -> Files.notExists(rescues.getFirst()));
+
+        init("recovered");
+        almanac.ok("recover --dir recovered " + copy.resolve(rescues.getFirst().getFileName()));
+        assertThat(almanac.ok("export acme/later --dir recovered").out().lines())
+                .hasSize(100_001)
+                .contains("k7,saved7");
+    }
+
+    private List<Path> rescues() throws IOException {
+        return files().filter(file -> file.toString().endsWith("-rescued.backup"))
+                .toList();
     }
 
     private static void moveUploadedFiles(Path from, Path to) throws IOException {

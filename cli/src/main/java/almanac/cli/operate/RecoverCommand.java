@@ -86,9 +86,8 @@ public final class RecoverCommand implements Callable<Integer> {
                 : LocalCluster.createUnformatted(dir, layout(recovery));
         Recovery.requireNew(cluster.config());
         requireTlsAsBefore(recovery, cluster.config());
-        if (aboveVersion != null && !cluster.isOnThisMachine()) {
-            Recovery.requireAbove(cluster.config(), aboveVersion);
-        }
+        requireSettings(cluster.config());
+        Recovery.startOver(cluster.config());
         Tally checked = new Tally();
         try (Progress _ = BackupCommand.showing("Checking", checked)) {
             recovery.verify(checked);
@@ -158,6 +157,17 @@ public final class RecoverCommand implements Callable<Integer> {
         return options.layout().withSettings(settings);
     }
 
+    private void requireSettings(ClusterConfig cluster) {
+        options.settings.all().forEach((name, value) -> {
+            if (!value.equals(cluster.settings().get(name))) {
+                throw new Failure(
+                        Exit.USAGE,
+                        cluster.folder() + " has been laid out already, with another " + name
+                                + ". Change that in its cluster.json, or recover into a new folder");
+            }
+        });
+    }
+
     private static void requireTlsAsBefore(Recovery recovery, ClusterConfig cluster) {
         if (Boolean.parseBoolean(recovery.settings().get(ClusterConfig.TLS))
                 && !cluster.settings().containsKey(ClusterConfig.TLS)) {
@@ -171,7 +181,6 @@ public final class RecoverCommand implements Callable<Integer> {
     private static Recovery.Result loadHere(Recovery recovery, long version, LocalCluster cluster)
             throws IOException, InterruptedException {
         cluster.requireFreePorts();
-        Recovery.startOver(cluster.config());
         try {
             for (NodeConfig node : cluster.config().with(Role.STORE)) {
                 cluster.launch(node.id());

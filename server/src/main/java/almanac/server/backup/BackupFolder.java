@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * 20270105T120000.000Z.backup                a {@link BackupFile}
  * 20270105T120000.000Z-CHAIN-7.backup        the same, as a {@link Link} of a chain
  * steps/20270105T120002.000Z-CHAIN-8.step    what changed since point 7
+ * 20270105T120000.000Z-ID-rescued.backup     the last state of damaged tables: see {@link Rescues}
  * objects/                                   data files and large runs
  * intents/                                   in a bucket, the {@link Intents} of requests that have had no answer
  * recovered-at-VERSION                       an empty note of each recovery from this folder

@@ -128,16 +128,15 @@ public final class Follower {
             return;
         }
         audit(current);
-        // Earlier points may be all that is left of a damaged table.
         if (current.damaged().isEmpty()) {
             if (!unreadable.isEmpty()) {
                 folder.deleteNow(List.copyOf(unreadable));
                 unreadable.clear();
             }
             map.set(LastBackup.FAMILY, "", new LastBackup(startMillis));
-            upkeep.finish(current);
-            upkeep.beginIfDue(current);
         }
+        upkeep.finish(current);
+        upkeep.beginIfDue(current);
     }
 
     /** Throws unless the newest point can be recovered. */
@@ -161,7 +160,7 @@ public final class Follower {
         try (CleanerHold hold = new CleanerHold(map)) {
             Contents contents = new Contents(cluster, map.read());
             List<String> others = Shelf.of(folder).entries().stream()
-                    .filter(entry -> Link.named(entry.file()).isEmpty()
+                    .filter(entry -> (Link.named(entry.file()).isEmpty() && !Rescues.isOne(entry.file()))
                             || !contents.lineage().follows(entry.lineage()))
                     .map(entry -> folder.locate(entry.file()))
                     .toList();

@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One point that can be recovered: a full backup, with any steps applied to it. One thread. */
@@ -94,6 +96,25 @@ final class Moment implements Closeable {
         rest.values().forEach(table -> counted.accept(table.after(null).move(this::unspool)));
         if (count[0] != last.allTables()) {
             throw BackupFolder.damaged(folder.locate(full));
+        }
+    }
+
+    /** Writes those of its tables as a full backup, and returns that file's bytes. */
+    long saveAs(String name, BackupFile.Header header, Predicate<String> isSaved) throws IOException {
+        Path draft = folder.vault().draft();
+        try {
+            try (BackupFile.Writer writer = new BackupFile.Writer(draft, header)) {
+                forEachTable(table -> {
+                    if (isSaved.test(table.name())) {
+                        writer.add(table);
+                    }
+                });
+            }
+            long bytes = Files.size(draft);
+            folder.complete(draft, name);
+            return bytes;
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 

@@ -24,6 +24,7 @@ import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
+import almanac.server.config.SecretFile;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
 import almanac.server.node.Preflight;
@@ -53,6 +54,8 @@ public final class Recovery {
 
     public record Result(
             String file, long backupMillis, int tables, long version, long suspendedTokens, boolean hasNewAuthority) {}
+
+    private record Loaded(long version, long suspendedTokens) {}
 
     private final String file;
     private final BackupFolder folder;
@@ -162,43 +165,24 @@ public final class Recovery {
         return VersionJump.choose(System.currentTimeMillis(), new VersionJump.Known(wallMillis, used), declared);
     }
 
-    /** Makes a rerun load everything again, for which the store nodes must have the folder's present secret. */
+    /** An unfinished recovery may have renewed the secret. This brings back the one that its store nodes were given. */
     public static void startOver(ClusterConfig cluster) throws IOException {
-        Unfinished mark = Unfinished.of(cluster);
-        if (mark.loaded().isPresent()) {
-            mark.begin(mark.line());
-        }
-    }
-
-    /** Refuses a rerun that would only finish a recovery whose version is not far above the declared one. */
-    public static void requireAbove(ClusterConfig cluster, long declared) throws IOException {
-        Unfinished.Loaded loaded = Unfinished.of(cluster).loaded().orElse(null);
-        if (loaded != null && loaded.version() - VersionJump.LEAST_JUMP < declared) {
-            throw new BackupException("a recovery into " + cluster.folder()
-                    + " has only its last step left, and its version " + loaded.version()
-                    + " is not far above --above-version. Recover into a new folder and an empty store");
+        Unfinished.Secrets secrets = Unfinished.of(cluster).secrets().orElse(null);
+        if (secrets != null && secrets.after().equals(cluster.secret())) {
+            cluster.secretFile().set(secrets.before());
         }
     }
 
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
-        Unfinished mark = Unfinished.of(cluster);
-        // Once a secret is renewed, the running store nodes no longer answer, and there is nothing left to ask of them.
-        Unfinished.Loaded loaded = mark.loaded().orElse(null);
-        if (loaded == null) {
-            loaded = fill(cluster, leastVersion, tally);
-            mark.note(loaded);
-        } else if (loaded.revision() != header.revision()
-                || !mark.line().equals(header.lineage().line())) {
-            throw new BackupException("a recovery of another backup into " + cluster.folder()
-                    + " has only its last step left. Run that again, or recover into a new folder and an empty store");
-        }
+        Unfinished.Secrets secrets = new Unfinished.Secrets(cluster.secret(), SecretFile.random());
+        Loaded loaded = fill(cluster, secrets, leastVersion, tally);
         // The folder may be the lost cluster's own, emptied of its nodes.
-        cluster.adminTokenFile().renew();
-        cluster.secretFile().renew();
+        cluster.adminTokenFile().renew(SecretFile.random());
+        cluster.secretFile().renew(secrets.after());
         boolean hasNewAuthority = PrivateAuthority.renewIfOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
-        mark.end();
+        Unfinished.of(cluster).end();
         return new Result(
                 folder.locate(file),
                 header.wallMillis(),
@@ -209,11 +193,12 @@ public final class Recovery {
     }
 
     /** The store, and then the pointer nodes' folders. */
-    private Unfinished.Loaded fill(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
+    private Loaded fill(ClusterConfig cluster, Unfinished.Secrets secrets, long leastVersion, Tally tally)
+            throws IOException {
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (CompressingStore store = ObjectStores.open(cluster, network);
                 Moment moment = Moment.of(folder, file)) {
-            begin(cluster, store, network);
+            begin(cluster, secrets, store, network);
             // An earlier attempt may have chosen a higher one, and its segments must count as old claims.
             long version = Math.max(leastVersion, Segments.firstUnused(store));
             folder.noteRecovery(version);
@@ -221,12 +206,13 @@ public final class Recovery {
             placeAnew(records, cluster);
             PointerStore.Changes map = records.at(load(moment, store, records, version, tally));
             cluster.with(Role.POINTER).forEach(node -> PointerService.format(cluster, node, map));
-            return new Unfinished.Loaded(header.revision(), version, records.suspendedTokens());
+            return new Loaded(version, records.suspendedTokens());
         }
     }
 
     /** Another line's objects may have the names of this one's, and a name that is taken may keep its content. */
-    private void begin(ClusterConfig cluster, CompressingStore store, PeerNetwork network) throws IOException {
+    private void begin(ClusterConfig cluster, Unfinished.Secrets secrets, CompressingStore store, PeerNetwork network)
+            throws IOException {
         Unfinished mark = Unfinished.of(cluster);
         String line = header.lineage().line();
         if (Preflight.isMarked(store, cluster, network)) {
@@ -243,7 +229,7 @@ public final class Recovery {
                                 + ". Empty the store nodes' folders or the bucket, and run it again");
             }
         }
-        mark.begin(line);
+        mark.begin(line, secrets);
     }
 
     /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */

@@ -9,10 +9,15 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Which of a cluster's backups stay. */
 final class Retention {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    /** The cluster notes its time only now and then, and loses a little of it at each restart. */
+    private static final long STEADY_SLACK_MILLIS = Duration.ofMinutes(10).toMillis();
+
     private static final Comparator<Link> BY_TIME =
             Comparator.comparingLong(Link::wallMillis).thenComparing(Link.ORDER);
 
@@ -58,9 +63,12 @@ final class Retention {
 
     /**
      * Of chained files, those of the newest point, and of one point from each of the last hours. An hour in which nothing
-     * changed has the point that was then the newest. Hours that are yet to come all stay.
+     * changed has the point that was then the newest.
+     *
+     * @param steadyMillisAt the cluster's own time at a point. It has to agree that an hour is past, since the clock may have jumped
      */
-    static Set<Link> kept(Collection<Link> all, Link newest, long nowMillis, int hours) {
+    static Set<Link> kept(
+            Collection<Link> all, Link newest, long nowMillis, int hours, ToLongFunction<Link> steadyMillisAt) {
         NavigableMap<Long, List<Link>> byHour = new TreeMap<>();
         // A step behind a gap can't stand for its hour.
         Link.recoverable(all).stream()
@@ -69,9 +77,15 @@ final class Retention {
                         .add(link));
         long first = hourOf(nowMillis) - hours + 1;
         Set<Link> kept = new HashSet<>(newest.madeOf(all));
+        long steadyNowMillis = steadyMillisAt.applyAsLong(newest);
         byHour.forEach((hour, links) -> {
-            if (hour >= first) {
-                kept.addAll(cheapest(links).madeOf(all));
+            Link point = cheapest(links);
+            long ageMillis = steadyNowMillis - steadyMillisAt.applyAsLong(point);
+            boolean isPast = hour > hourOf(nowMillis)
+                    ? ageMillis >= hours * HOUR_MILLIS
+                    : hour < first && ageMillis + STEADY_SLACK_MILLIS >= (hours - 1) * HOUR_MILLIS;
+            if (!isPast) {
+                kept.addAll(point.madeOf(all));
             }
             Long next = byHour.higherKey(hour);
             if (next != null && next > Math.max(first, hour + 1)) {

@@ -10,11 +10,11 @@ import java.util.Optional;
 
 /**
  * A file that is in a cluster's folder while its store holds nothing but part of a recovery, which may be run again. Its first line
- * names the backup's line. A crash or a copy of the folder may leave it behind, so it excuses only what a recovery writes.
+ * names the backup's line, and the others have its {@link Secrets}. A crash or a copy of the folder may leave it behind, so it excuses only what a recovery writes.
  */
 record Unfinished(Path file) {
-    /** The store and the pointer nodes' folders have the backup of that revision, and only the secrets are left to renew. */
-    record Loaded(long revision, long version, long suspendedTokens) {}
+    /** The cluster's secret, which a recovery renews as it ends. */
+    record Secrets(String before, String after) {}
 
     static Unfinished of(ClusterConfig cluster) {
         return new Unfinished(cluster.folder().resolve("recovery.unfinished"));
@@ -29,20 +29,13 @@ record Unfinished(Path file) {
         return Files.readString(file).lines().findFirst().orElse("");
     }
 
-    Optional<Loaded> loaded() throws IOException {
+    Optional<Secrets> secrets() throws IOException {
         List<String> lines = exists() ? Files.readAllLines(file) : List.of();
-        return lines.size() < 4
-                ? Optional.empty()
-                : Optional.of(new Loaded(
-                        Long.parseLong(lines.get(1)), Long.parseLong(lines.get(2)), Long.parseLong(lines.get(3))));
+        return lines.size() < 3 ? Optional.empty() : Optional.of(new Secrets(lines.get(1), lines.get(2)));
     }
 
-    void begin(String line) throws IOException {
-        Disk.replace(file, line, "rw-r--r--");
-    }
-
-    void note(Loaded loaded) throws IOException {
-        begin(line() + "\n" + loaded.revision() + "\n" + loaded.version() + "\n" + loaded.suspendedTokens() + "\n");
+    void begin(String line, Secrets secrets) throws IOException {
+        Disk.replace(file, line + "\n" + secrets.before() + "\n" + secrets.after() + "\n", "rw-------");
     }
 
     void end() throws IOException {

@@ -2,17 +2,17 @@ package almanac.server.backup;
 
 import static java.util.stream.Gatherers.mapConcurrent;
 
+import almanac.engine.catalog.Horizon;
 import almanac.server.s3.Bucket;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,7 @@ final class Upkeep {
     private static final Duration AFTER_A_PURGE = Duration.ofMinutes(10);
 
     private static final Duration AFTER_A_FAILURE = Duration.ofMinutes(1);
-    private static final int FILES_AT_ONCE = 16;
+    static final int FILES_AT_ONCE = 16;
     private static final int CACHED_NAMES = 1_000_000;
 
     /** A chain's latest full backup, and what the chain had {@linkplain Chain#writtenBytes written} up to its point. */
@@ -119,12 +119,13 @@ final class Upkeep {
             tidiedHour = Retention.hourOf(nowMillis);
             long writtenBytes = chain.writtenBytes();
             Lineage lineage = chain.lineage();
+            List<String> damaged = chain.damaged();
             copier.watchUse();
             running = CompletableFuture.supplyAsync(
                     () -> {
                         try {
                             Full latest = merges ? new Full(newest.asFull(), merge(newest), writtenBytes) : last;
-                            return thin(latest, newest, lineage, nowMillis);
+                            return thin(latest, newest, lineage, damaged, nowMillis);
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }
@@ -135,22 +136,16 @@ final class Upkeep {
 
     /** Returns the bytes of the full backup. */
     private long merge(Link step) throws IOException {
-        Path draft = folder.vault().draft();
         try (Moment moment = Moment.of(folder, step.name())) {
-            try (BackupFile.Writer writer = new BackupFile.Writer(draft, moment.header())) {
-                moment.forEachTable(writer::add);
-            }
-            long bytes = Files.size(draft);
-            folder.complete(draft, step.asFull().name());
+            long bytes = moment.saveAs(step.asFull().name(), moment.header(), _ -> true);
             audit.wrote(step.asFull().name());
             return bytes;
-        } finally {
-            Files.deleteIfExists(draft);
         }
     }
 
     /** Finds the files that have had their time, and the objects that no other names. */
-    private Done thin(Full latest, Link newest, Lineage lineage, long nowMillis) throws IOException {
+    private Done thin(Full latest, Link newest, Lineage lineage, List<String> damaged, long nowMillis)
+            throws IOException {
         List<String> files = folder.files();
         List<Link> links = BackupFolder.linksAmong(files);
         Set<String> ownChains = new HashSet<>(Set.of(newest.chain()));
@@ -158,9 +153,9 @@ final class Upkeep {
         // A chain that ends on another fork has writes that the cluster has lost.
         for (Link link : links.stream().sorted(Link.ORDER.reversed()).toList()) {
             if (!seen.contains(link.chain())) {
-                lineageOf(link).ifPresent(end -> {
+                headerOf(link).ifPresent(end -> {
                     seen.add(link.chain());
-                    if (lineage.follows(end)) {
+                    if (lineage.follows(end.lineage())) {
                         ownChains.add(link.chain());
                     }
                 });
@@ -178,9 +173,10 @@ final class Upkeep {
                 .sorted(Link.ORDER.reversed())
                 .map(Link::name)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
+        going.addAll(new Rescues(folder).keep(damaged, lineage, Link.recoverable(own), going));
         going.addAll(BackupFolder.orphansAmong(files));
         Set<String> needed = new HashSet<>();
-        files.stream()
+        folder.files().stream()
                 .filter(file -> !going.contains(file))
                 .gather(mapConcurrent(FILES_AT_ONCE, this::objectsOf))
                 .forEach(needed::addAll);
@@ -188,11 +184,13 @@ final class Upkeep {
     }
 
     /** Empty if the file is damaged or of a later release. Another of its chain may tell. */
-    private Optional<Lineage> lineageOf(Link link) throws IOException {
+    private Optional<BackupFile.Header> headerOf(Link link) {
         try {
-            return Optional.of(folder.headerOf(link.name()).lineage());
+            return Optional.of(folder.headerOf(link.name()));
         } catch (BackupException | Bucket.Archived _) {
             return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -200,7 +198,7 @@ final class Upkeep {
     private Set<Link> keptAmong(List<Link> own, Link newest, long nowMillis) {
         Set<Link> candidates = new HashSet<>(own);
         while (!newest.madeOf(candidates).isEmpty()) {
-            Set<Link> kept = Retention.kept(candidates, newest, nowMillis, hours);
+            Set<Link> kept = Retention.kept(candidates, newest, nowMillis, hours, link -> steadyMillisAt(link, own));
             List<Link> damaged = kept.stream()
                     .gather(mapConcurrent(
                             FILES_AT_ONCE, link -> Optional.of(link).filter(this::isDamaged)))
@@ -212,6 +210,17 @@ final class Upkeep {
             damaged.forEach(candidates::remove);
         }
         throw BackupFolder.damaged("a file that " + folder.locate(newest.name()) + " rests on");
+    }
+
+    /** A step has the cluster's time only if that has moved. */
+    private long steadyMillisAt(Link point, List<Link> all) {
+        return point.madeOf(all).reversed().stream()
+                .flatMap(link -> headerOf(link).stream())
+                .map(header -> header.records().get(Horizon.FAMILY.key("")))
+                .filter(Objects::nonNull)
+                .mapToLong(record -> Horizon.FAMILY.decoder().apply(record).elapsedMillis())
+                .findFirst()
+                .orElse(0);
     }
 
     private boolean isDamaged(Link link) {

@@ -69,13 +69,13 @@ public record SecretFile(Path path) {
 
     void createUnlessThere() throws IOException {
         if (Files.notExists(path)) {
-            renew();
+            renew(random());
         }
     }
 
     /** For a cluster that is stopped. */
-    public void renew() throws IOException {
-        write(path, random());
+    public void renew(String secret) throws IOException {
+        set(secret);
         if (Files.exists(rotationPath())) {
             retireOld();
         }
@@ -91,7 +91,7 @@ public record SecretFile(Path path) {
                 : List.of();
     }
 
-    private static String random() {
+    public static String random() {
         byte[] secret = new byte[BYTES];
         new SecureRandom().nextBytes(secret);
         return HexFormat.of().formatHex(secret);

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
     private static final long HOUR = 3_600_000;
@@ -29,7 +31,7 @@ class RetentionTest {
                     folder.add(newest.asFull());
                 }
 
-                folder.retainAll(Retention.kept(folder, newest, now, hours));
+                folder.retainAll(kept(folder, newest, now, hours));
 
                 assertThat(newest.madeOf(folder)).isNotEmpty();
                 assertThat(folder).allMatch(link -> !link.madeOf(folder).isEmpty());
@@ -50,8 +52,28 @@ class RetentionTest {
         Link later = new Link(2 * HOUR, CHAIN, 2, false);
         List<Link> all = List.of(first, purge, purge.asFull(), later);
 
-        assertThat(Retention.kept(all, later, 2 * HOUR, 3)).isEqualTo(Set.of(first, purge.asFull(), later));
-        assertThat(Retention.kept(all, later, 3 * HOUR, 3)).isEqualTo(Set.of(purge.asFull(), later));
+        assertThat(kept(all, later, 2 * HOUR, 3)).isEqualTo(Set.of(first, purge.asFull(), later));
+        assertThat(kept(all, later, 3 * HOUR, 3)).isEqualTo(Set.of(purge.asFull(), later));
+    }
+
+    /** A point an hour. The clock is a year ahead from the fourth on, for good or for that one only. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, Integer.MAX_VALUE})
+    void clockThatJumpsNeitherEndsNorProlongsAPointsHours(int lastHourAhead) {
+        List<Link> folder = new ArrayList<>();
+        for (int hour = 0; hour < 12; hour++) {
+            long now = (hour + (hour >= 3 && hour <= lastHourAhead ? 8760 : 0)) * HOUR;
+            Link newest = new Link(now, CHAIN, hour, true);
+            folder.add(newest);
+
+            folder.retainAll(Retention.kept(folder, newest, now, 4, link -> link.number() * HOUR));
+
+            long present = hour;
+            assertThat(folder)
+                    .map(Link::number)
+                    .contains(present, Math.max(0, present - 1), Math.max(0, present - 2))
+                    .allMatch(number -> present - number <= 4);
+        }
     }
 
     @Test
@@ -61,7 +83,7 @@ class RetentionTest {
         Link whole = new Link(HOUR + 2, full.chain(), 1, false);
         Link newest = new Link(2 * HOUR, "00000000", 0, true);
 
-        assertThat(Retention.kept(List.of(stranded, full, whole, newest), newest, 2 * HOUR, 2))
+        assertThat(kept(List.of(stranded, full, whole, newest), newest, 2 * HOUR, 2))
                 .isEqualTo(Set.of(full, whole, newest));
     }
 
@@ -97,6 +119,11 @@ class RetentionTest {
         assertThat(Link.named("20270105T120000.000Z.backup")).isEmpty();
         assertThat(Link.named(step.name() + ".copy")).isEmpty();
         assertThat(Link.named("20271305T120000.000Z-0123abcd-1.backup")).isEmpty();
+    }
+
+    private static Set<Link> kept(List<Link> all, Link newest, long nowMillis, int hours) {
+        return Retention.kept(
+                all, newest, nowMillis, hours, link -> link.equals(newest) ? nowMillis : link.wallMillis());
     }
 
     private static List<Long> currentIn(long hour, List<Link> ever) {

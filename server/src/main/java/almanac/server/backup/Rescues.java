@@ -1,0 +1,122 @@
+package almanac.server.backup;
+
+import static java.util.stream.Gatherers.mapConcurrent;
+
+import almanac.engine.catalog.Placement;
+import almanac.format.keyed.FileRef;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * An earlier point may be all that is left of a damaged table, but it also has rows that were purged from others. So before
+ * it goes, the damaged tables are saved alone, in a full backup that lacks all others: a <em>rescue</em>.
+ */
+record Rescues(BackupFolder folder) {
+    private static final String ENDING = "-rescued" + Link.FULL;
+
+    private record Source(String file, long revision, boolean isOwn, boolean lacksAll) {}
+
+    static boolean isOne(String file) {
+        return file.endsWith(ENDING);
+    }
+
+    /**
+     * Sees to it that the last state of each damaged table outlasts the files that are going. Throws if one can't be read.
+     *
+     * @param points those of the cluster's that can be recovered
+     * @return the cluster's rescues that are no longer needed
+     */
+    List<String> keep(List<String> damaged, Lineage lineage, List<Link> points, Set<String> going) throws IOException {
+        List<Source> newestFirst = Stream.concat(
+                        folder.files().stream().filter(Rescues::isOne),
+                        damaged.isEmpty() ? Stream.empty() : points.stream().map(Link::name))
+                .gather(mapConcurrent(Upkeep.FILES_AT_ONCE, file -> sourceOf(file, damaged, lineage)))
+                .filter(Source::isOwn)
+                .sorted(Comparator.comparingLong(Source::revision).reversed())
+                .toList();
+        Set<String> sought = new HashSet<>(damaged);
+        List<String> needless = new ArrayList<>();
+        for (Source source : newestFirst) {
+            boolean isNeeded = !source.lacksAll() && !sought.isEmpty() && search(source.file(), sought, going);
+            if (isOne(source.file()) && !isNeeded) {
+                needless.add(source.file());
+            }
+        }
+        return needless;
+    }
+
+    private Source sourceOf(String file, List<String> damaged, Lineage lineage) {
+        try {
+            BackupFile.Header header = folder.headerOf(file);
+            return new Source(
+                    file,
+                    header.revision(),
+                    lineage.follows(header.lineage()),
+                    Set.copyOf(header.damaged()).containsAll(damaged));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Leaves only those sought that the point lacks as damaged. Returns whether the file itself is needed for the others. */
+    private boolean search(String file, Set<String> sought, Set<String> going) throws IOException {
+        SortedSet<String> lacked = new TreeSet<>(folder.headerOf(file).damaged());
+        Set<String> wanted = Set.copyOf(sought);
+        if (!sought.retainAll(lacked)) {
+            return false;
+        }
+        try (Moment moment = Moment.of(folder, file)) {
+            Set<String> found = new HashSet<>();
+            Set<FileRef> objects = new HashSet<>();
+            moment.forEachTable(table -> {
+                if (wanted.contains(table.name())) {
+                    found.add(table.name());
+                    objects.addAll(table.objects());
+                } else {
+                    lacked.add(table.name());
+                }
+            });
+            for (FileRef object : objects) {
+                folder.read(object);
+            }
+            boolean hasOthers = found.size() < moment.header().tables();
+            if (!found.isEmpty() && (isOne(file) ? hasOthers : going.contains(file))) {
+                save(moment, found, lacked);
+                return false;
+            }
+            return !found.isEmpty();
+        }
+    }
+
+    private void save(Moment moment, Set<String> tables, SortedSet<String> lacked) throws IOException {
+        BackupFile.Header whole = moment.header();
+        Map<String, byte[]> records = new TreeMap<>(whole.records());
+        lacked.forEach(table -> records.remove(Placement.FAMILY.key(table)));
+        BackupFile.Header header = new BackupFile.Header(
+                whole.revision(),
+                whole.wallMillis(),
+                whole.highestVersion(),
+                tables.size(),
+                whole.lineage(),
+                whole.settings(),
+                records,
+                List.copyOf(lacked),
+                null);
+        String name = Link.TIME.format(Instant.ofEpochMilli(whole.wallMillis())) + "-"
+                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + ENDING;
+        moment.saveAs(name, header, tables::contains);
+    }
+}
