@@ -1,7 +1,7 @@
 # `almanac sync` loads a half-deleted export that an earlier process saw whole and unchanged
 
 Names: r1-vsync-1
-State: open
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,15 @@ Only a commit stores a marker in the table's tag. `Feed.recognises` keeps the ma
 
 ## Fix
 
-None was tried, for lack of time. The tag has one digest for all files, so it can't tell that these are some of the last export's. A fix needs a digest for each file, or a way to store a marker without a version. The earlier fix stays, since its bug overwrote undos and merges in plain use, while this one takes a job that stalls or dies before it deletes `_SUCCESS`.
+A model fixed it. The table now keeps a `sync_note` beside its tag, which `PUT T/sync-note` replaces without a version. Each pass notes a new marker with its number of files before it does anything else. So the note also covers an export that was refused, or whose pass was killed.
+
+A digest for each file would have needed no new route. But it would refuse a sound export that drops one file and keeps the others, and it says nothing of an export that was never committed.
+
+## Cost
+
+One more route, and one more optional field of a base. A new export takes up to two small writes, and a touched file one. The cluster must be upgraded before its sync.
+A job that writes its marker and only then deletes the last export's files may be seen in between. It then waits for the next marker, also after a restart.
 
 ## Test
 
-`SyncWritersTest.exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted` is expected to fail.
+`SyncWritersTest.exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted`, `exportThatAnEarlierProcessRefusedIsNotLoadedOnceItsBadFileIsDeleted` and `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded`. `SyncTest.noteChangesOnlyFromWhatWasReadAndOutlastsOtherWrites` holds the route.

@@ -1,7 +1,7 @@
 # `almanac sync` commits the same files again if their new names sort in another order
 
 Names: r1-vsync-4
-State: open
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,12 @@ A prefix got the same files under random names, and sync committed them over an 
 
 ## Fix
 
-None was tried, for lack of time. Sorting the digests is right only where the order can't change the table, and it can when the first or the last of duplicate keys wins.
+A model fixed it. The stamp has a second digest, of the sorted digests. The same files in another order make no version. Under `duplicates=first` or `last` the order may choose another row, so a dry run without that option first tells whether any key has differing rows. Only then are the files committed.
+
+## Cost
+
+That dry run.
 
 ## Test
 
-`SyncWritersTest.sameFilesUnderNamesInAnotherOrderMakeNoVersion` is expected to fail.
+`SyncWritersTest.sameFilesUnderNamesInAnotherOrderMakeNoVersion` and `orderThatChoosesAnotherOfAKeysRowsIsAChange`.

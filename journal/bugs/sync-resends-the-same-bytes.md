@@ -1,7 +1,7 @@
 # `almanac sync` committed the same bytes again, over an undo and later merges
 
 Names: connect-3, contracts-5, contracts-4
-State: open
+State: fixed
 
 ## Who found it
 
@@ -19,13 +19,13 @@ Validators stood for the content. And `If-Modified-Since` gets 304 for any earli
 
 Only the digest of the bytes tells a change, at any address, so a renewed signature sends nothing either. A bucket's tag now holds that digest too. Validators only save a reading, and hold only for the address that a redirect led to. `If-Modified-Since` is no longer sent: the reply's headers are compared, and its body is dropped.
 
-Tags of 0.3.0-preview still match. Its tag for a bucket has no digest, so objects that are written again with the same bytes are sent once more, the first time after the upgrade.
+Tags of 0.3.0-preview still match. Its tag for a bucket has no digest, so the first pass reads the unchanged objects and notes one. If they were written again before that pass, nothing tells what they held, and they are sent once.
 
-Names that sort in another order still make a version: see r1-vsync-4. This fix also brought r1-vsync-1.
+The first fix missed names that sort in another order (r1-vsync-4), and brought r1-vsync-1. Both are fixed.
 
 ## Cost
 
-A prefix's files are read twice. A new process reads a touched source again, since only a version could store its new validators.
+A prefix's files are read twice.
 
 ## Test
 

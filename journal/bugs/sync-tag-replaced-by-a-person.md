@@ -1,11 +1,11 @@
 # After an upload with a tag of its own, a new `almanac sync` sends its unchanged file again
 
 Names: sync-tag-replaced-by-a-person
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, by reading. A model showed and narrowed it.
+An independent tester, which is a model, by reading. A model showed it, and another fixed it.
 
 ## How it showed
 
@@ -17,12 +17,12 @@ A table has one tag, and it is all that the sync keeps. A table with another's t
 
 ## Fix
 
-A running sync now remembers its last file. A new process can't, without a second tag in the table's format.
+A commit whose tag has a sync's form also stores it as the table's `sync_note` (see r1-vsync-1), which no other tag replaces. Tags of 0.3.0-preview have that form too. A tag that was replaced before the upgrade is gone, so that table gets its source once more.
 
 ## Cost
 
-None.
+One more optional field of a base.
 
 ## Test
 
-`SyncTest.tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart` is expected to fail.
+`SyncTest.tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart`.

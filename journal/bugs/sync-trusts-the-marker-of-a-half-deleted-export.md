@@ -17,20 +17,28 @@ Nothing ties a marker to its files. The listing is the very one that a smaller e
 
 ## Fix
 
-These cases no longer load: a deletion that goes on during the watch of 5 s, or of 30 s if there are fewer files than last time; a marker that this process has seen beside more files; and numbered files that have lost their first part, which is what a deletion in the order of the names leaves. The script connect-2 is of the last kind, and is right.
+These cases no longer load:
 
-What stays open is a deletion that stops for longer than the watch, before the marker, in an export that this process never saw whole. It takes a first load, files without numbers, or a deletion that spares the first part. An export with unchanged bytes that only an earlier process saw whole is such a one: see r1-vsync-1.
+- A deletion that goes on during the watch of 5 s, or of 30 s if there are fewer files than last time.
+- A marker that any pass of any process has seen beside more files (r1-vsync-1). Until there is a table, only the process itself remembers that.
+- A marker whose JSON lists a file that is gone, and names such as `00001-of-00004` that count more files than there are.
+- Numbered files that have lost their first part, which is what a deletion in the order of the names leaves. The script connect-2 is of this kind, and is right.
+
+What stays open takes all of these: no pass listed the prefix between the marker's writing and the deletion; neither the marker nor the names tell of the missing file; and the deletion stops for longer than the watch, before the marker.
+
+No fix can tell that case. Job A writes parts 0 to 2 and an empty marker. Job B writes the same, and part 3, which its next run deletes before it dies. S3 keeps no trace of a deleted object in a bucket without versions, so both give the same listing, tags, times and bytes. The manual promises to load A.
 
 | Way | Why not |
 |---|---|
-| Refuse any export with fewer files | Sound exports vary, and a first load has nothing to compare with |
+| Refuse any export with fewer files, or with fewer files and rows | It refuses A for good, and a first load has nothing to compare with. A table's `max_removed_percent` does this for those who want it |
 | Refuse gaps in the numbers | Spark writes no file for an empty partition, except the first |
+| Ask for the bucket's delete markers | Only a bucket with versions has them, and it takes another right. Not built |
 | Watch for longer | A dead job never goes on |
 
 ## Cost
 
-An export that is meant to lose its part 0 or 1 waits until `quiet_seconds` is set.
+An export that is meant to lose its part 0 or 1 waits until `quiet_seconds` is set. A marker that isn't empty is read.
 
 ## Test
 
-`SyncWritersTest.exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded` is expected to fail. The tests before it hold what was narrowed.
+`SyncWritersTest.exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded` is job B, and is expected to fail. `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded` is job A. The tests beside them hold the cases above.

@@ -124,6 +124,14 @@ public final class Table {
                 .lengthy()));
     }
 
+    /**
+     * For {@code almanac sync} alone: replaces {@link TableInfo#syncNote()} without making a version. Refused with
+     * {@code source_changed} unless that is still {@code previous}.
+     */
+    public Commit noteSync(String previous, String note) {
+        return commit(Call.write("PUT", path + "/sync-note").json(Map.of("previous", previous, "note", note)));
+    }
+
     public Commit drop() {
         return drop(WriteOptions.DEFAULT);
     }

@@ -66,6 +66,11 @@ public record TableInfo(JsonTree json) implements TableActivity {
         return json.required("settings_tag").asString();
     }
 
+    /** What {@code almanac sync} remembers of the table's source, or the empty text. */
+    public String syncNote() {
+        return json.required("sync_note").asString();
+    }
+
     /** An exact count that may trail {@link #version()} by a few seconds. */
     public long rows() {
         return json.path("rows").asLong(0);

@@ -55,6 +55,7 @@ public final class Tables {
     private static final long ASK_MILLIS = 1000;
 
     public static final int MAX_COPIES = 1000;
+    private static final String SYNC_NOTE = ".{0,1024}";
 
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading any of its shards. */
     public record CopyVersion(String node, @Nullable Long version, List<Integer> shards) {}
@@ -118,6 +119,15 @@ public final class Tables {
 
     public long drop(TableName name, Caller caller) {
         return writes.commit(name, new Operation.DropTable(Request.of(caller, new Content("drop", ""))));
+    }
+
+    /** See {@link Operation.NoteSync}. */
+    public long noteSync(TableName name, Caller caller, String previous, String note) {
+        if (!previous.matches(SYNC_NOTE) || !note.matches(SYNC_NOTE)) {
+            throw ErrorCode.INVALID_REQUEST.because("A note has at most 1024 characters, on one line.");
+        }
+        Request request = Request.of(caller, new Content("note-sync", List.of(previous, note)));
+        return writes.commit(name, new Operation.NoteSync(request, previous, note));
     }
 
     /** See {@link KeyedWrites#refuseUnread}. */

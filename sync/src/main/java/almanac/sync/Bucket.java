@@ -1,6 +1,7 @@
 package almanac.sync;
 
 import almanac.sync.Origin.Unsettled;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,11 +17,15 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The requests to a source in S3. */
 final class Bucket {
     /** Ten times as many as an upload has parts. */
     private static final int MAX_OBJECTS = 100_000;
+
+    private static final int MAX_MARKER_BYTES = 1 << 20;
 
     private final S3Client s3;
     private final String bucket;
@@ -93,6 +98,25 @@ final class Bucket {
                 throw Unsettled.changing();
             }
             throw e;
+        }
+    }
+
+    /** Hadoop's committers for S3 write a marker of JSON, which lists the export's files, or the first of many. Most markers are empty. */
+    List<String> filesNamedIn(S3Object marker) throws IOException {
+        if (marker.size() == 0 || marker.size() > MAX_MARKER_BYTES) {
+            return List.of();
+        }
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        copy(marker, bytes);
+        try {
+            return JsonMapper.shared()
+                    .readTree(bytes.toByteArray())
+                    .path("filenames")
+                    .valueStream()
+                    .flatMap(name -> name.stringValueOpt().stream())
+                    .toList();
+        } catch (JacksonException _) {
+            return List.of();
         }
     }
 

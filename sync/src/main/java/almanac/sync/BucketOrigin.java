@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -44,8 +45,11 @@ final class BucketOrigin implements Origin {
     private final Source source;
     private final Bucket bucket;
 
-    /** The look with the most files beside the present marker. Once one of them has gone, the marker says nothing of the rest. */
-    private @Nullable Summary fullest;
+    /**
+     * The look with the most files beside the present marker. Once one of them has gone, the marker says nothing of the rest. Other
+     * processes learn it from the {@link Note}, once there is a table.
+     */
+    private Summary fullest = Summary.parse("");
 
     BucketOrigin(Source source, S3Client s3) {
         this.source = source;
@@ -53,17 +57,25 @@ final class BucketOrigin implements Origin {
     }
 
     @Override
-    public @Nullable Sight look(String hint, Runnable beforeBytes, Spool.Batch files) throws IOException {
+    public @Nullable Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files) throws IOException {
         Summary known = Summary.parse(hint);
         Listing listing = bucket.list();
         Summary now = listing.summary();
-        if (fullest == null || !fullest.marker().equals(now.marker()) || fullest.parts() < now.parts()) {
-            fullest = now;
+        if (listing.marker().isPresent()) {
+            remember(now, note);
         }
         if (now.files().equals(known.files())) {
+            if (note.sent().equals(new Stamp("", hint))) {
+                // A tag of 0.3.0-preview has no digest, and only these objects can still give it.
+                note.keep(
+                        new Seen(listing, Duration.ZERO, /* isMarked= */ true)
+                                .read(files)
+                                .stamp(),
+                        note.sighting());
+            }
             return null;
         }
-        String doubt = source.isPrefix() ? doubtOfMarker(listing, known, fullest) : null;
+        String doubt = source.isPrefix() ? doubtOfMarker(listing, known) : null;
         if (doubt != null && source.quiet() == null) {
             throw new Unsettled(doubt + ", or set quiet_seconds");
         }
@@ -76,8 +88,19 @@ final class BucketOrigin implements Origin {
                 : new Seen(listing, Duration.ZERO, /* isMarked= */ false);
     }
 
+    private void remember(Summary now, Note note) {
+        List<Summary> noted = List.of(Summary.parse(note.sent().hint()), Summary.parse(note.sighting()));
+        fullest = Stream.concat(noted.stream(), Stream.of(fullest, now))
+                .filter(look -> look.marker().equals(now.marker()))
+                .reduce((earlier, later) -> later.parts() > earlier.parts() ? later : earlier)
+                .orElseThrow();
+        if (!noted.contains(fullest)) {
+            note.keep(note.sent(), fullest.text());
+        }
+    }
+
     /** Null if the marker says that these very files are an export. */
-    private static @Nullable String doubtOfMarker(Listing listing, Summary known, Summary fullest) {
+    private @Nullable String doubtOfMarker(Listing listing, Summary known) throws IOException {
         Summary now = listing.summary();
         Optional<S3Object> marker = listing.marker();
         if (marker.isEmpty()
@@ -88,6 +111,10 @@ final class BucketOrigin implements Origin {
                                 part -> part.lastModified().isAfter(marker.get().lastModified()))) {
             return "the source has no new " + Listing.MARKER
                     + " that is as late as its files. Have the export write one";
+        }
+        if (listing.lacksAnyOf(bucket.filesNamedIn(marker.get()))) {
+            return "the source lacks a file that its " + Listing.MARKER
+                    + " or its other names tell of, so it looks half deleted. Run the export again";
         }
         // Jobs number their parts from 0 or 1, and delete them in the order of their names.
         boolean wasNumbered = known.firstNumber() == 0 || known.firstNumber() == 1;
@@ -162,7 +189,7 @@ final class BucketOrigin implements Origin {
                 digests.add(digest);
                 pieces.add(new Part(file.key(), () -> fetch(file, digest, spool)));
             }
-            return found(Digests.of(String.join(" ", digests)), pieces);
+            return found(Stamp.digestOfAll(digests), pieces);
         }
 
         private Found found(String digest, List<Piece> pieces) {

@@ -2,6 +2,7 @@ package almanac.sync;
 
 import almanac.client.AlmanacClientException;
 import almanac.client.Csv;
+import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
 final class Delivery {
@@ -21,12 +23,14 @@ final class Delivery {
     private final Table table;
     private final boolean merges;
     private final Labels labels;
+    private final @Nullable UploadOptions refusingDuplicates;
     private UploadOptions begun;
 
     Delivery(Table table, Source source, Labels labels) {
         this.table = table;
         this.merges = source.merges();
         this.labels = labels;
+        this.refusingDuplicates = source.refusingDuplicates();
         this.begun = source.options();
     }
 
@@ -36,7 +40,25 @@ final class Delivery {
     }
 
     UploadResult send(Origin.Found found, String tag, String lastTag) throws IOException {
-        UploadOptions options = begun.source(tag).ifSource(lastTag);
+        return send(found, begun.source(tag).ifSource(lastTag));
+    }
+
+    /** The files' order only chooses among differing rows of one key. Where those are allowed, a dry run tells whether there are any. */
+    boolean dependsOnOrder(Origin.Found found) throws IOException {
+        try {
+            if (refusingDuplicates != null) {
+                send(found, refusingDuplicates.dryRun(true));
+            }
+            return false;
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("duplicate_key")) {
+                throw refused;
+            }
+            return true;
+        }
+    }
+
+    private UploadResult send(Origin.Found found, UploadOptions options) throws IOException {
         List<Origin.Piece> pieces = found.pieces();
         if (pieces.size() == 1) {
             Csv file = labels.of(pieces.getFirst().fetch(), pieces.getFirst().name());

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one table current. All that it must remember is the {@link Stamp} in the table's source tag. The tag is read before the source,
+ * Keeps one table current. All that it must remember is in the table's {@link Note}. The table's tag is read before the source,
  * and the upload commits only if the table still has it. So whoever commits has read the source after the last commit, however many
  * run or are killed. One thread at a time.
  */
@@ -45,11 +45,6 @@ final class Feed {
     private final Labels labels;
     private final String address;
     private @Nullable Refusal refusal;
-
-    /** Of the last file that was sent. Its hint may be newer than the tag's, which only a new version could change. */
-    private Stamp sent = Stamp.NONE;
-
-    private String lastTag = "";
 
     Feed(Source source, Origin origin, Table table, Spool spool, Labels labels) {
         this.source = source;
@@ -89,38 +84,29 @@ final class Feed {
     }
 
     private Pass attempt(Watch watch, Spool.Batch files) throws IOException, InterruptedException {
-        String tag = tag();
-        recall(tag);
+        Note note = new Note(table, address);
         if (refusal != null && System.nanoTime() - refusal.atNanos >= REFUSAL_LASTS.toNanos()) {
             refusal = null;
         }
         Delivery delivery = new Delivery(table, source, labels);
-        Origin.Sight sight = origin.look((refusal == null ? sent : refusal.stamp).hint(), delivery::fixBase, files);
+        Origin.Sight sight =
+                origin.look((refusal == null ? note.sent() : refusal.stamp).hint(), note, delivery::fixBase, files);
         if (sight == null) {
             return nothingNew();
         }
         Stamp glimpsed = sight.stamp();
-        if (glimpsed != null && recognises(glimpsed)) {
+        if (glimpsed != null && recognises(glimpsed, note)) {
             return nothingNew();
         }
         watch.awaitStill(source, sight);
         Origin.Found found = sight.read(files);
-        return recognises(found.stamp()) ? nothingNew() : send(delivery, found, tag);
-    }
-
-    /** A tag that somebody else has given says nothing of what the source held. */
-    private void recall(String tag) {
-        Stamp stamp = Stamp.in(tag, address);
-        if (!tag.equals(lastTag) && (tag.isEmpty() || !stamp.equals(Stamp.NONE))) {
-            sent = stamp;
-            lastTag = tag;
-        }
+        return recognises(found.stamp(), note) ? nothingNew() : send(delivery, found, note);
     }
 
     /** Whether these bytes were sent or refused last. If so it keeps their new hint, so that they aren't read at every pass. */
-    private boolean recognises(Stamp stamp) {
-        if (stamp.hasBytesOf(sent)) {
-            sent = stamp;
+    private boolean recognises(Stamp stamp, Note note) {
+        if (stamp.hasBytesOf(note.sent())) {
+            note.keep(stamp, note.sighting());
             refusal = null;
             return true;
         }
@@ -136,29 +122,19 @@ final class Feed {
                 : ended(Result.FAILED, refusal.message);
     }
 
-    private Pass send(Delivery delivery, Origin.Found found, String tag) throws IOException {
-        String nextTag = found.stamp().newTag(address);
+    private Pass send(Delivery delivery, Origin.Found found, Note note) throws IOException {
         try {
-            UploadResult result = delivery.send(found, nextTag, tag);
-            recall(nextTag);
+            if (found.stamp().hasFilesOf(note.sent()) && !delivery.dependsOnOrder(found)) {
+                note.keep(found.stamp(), note.sighting());
+                return nothingNew();
+            }
+            UploadResult result = delivery.send(found, found.stamp().newTag(address), note.tag());
             return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
             if (!LOST_RACES.contains(e.code()) && !PASSING_REFUSALS.contains(e.code())) {
                 refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
             }
             throw e;
-        }
-    }
-
-    /** Empty if it has none, or there is no table. */
-    private String tag() {
-        try {
-            return table.info().source().orElse("");
-        } catch (RefusedException refused) {
-            if (refused.code().equals("table_not_found")) {
-                return "";
-            }
-            throw refused;
         }
     }
 

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
     static final String MARKER = "_SUCCESS";
 
     private static final Pattern PART_NUMBER = Pattern.compile("\\D*(\\d{1,15})(?!\\d)");
+    private static final Pattern PART_COUNT = Pattern.compile("(?<!\\d)0\\d+-of-(0\\d{1,8})(?!\\d)");
 
     /**
      * A listing as a {@link Stamp}'s hint has it.
@@ -76,6 +78,21 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
 
     boolean hasFilesInFolders() {
         return files().stream().anyMatch(file -> nameOf(file.key()).contains("/"));
+    }
+
+    /** Whether a file with one of these paths' names is gone, or the parts are fewer than names such as {@code 0001-of-0004} say. */
+    boolean lacksAnyOf(List<String> paths) {
+        Set<String> names =
+                objects.stream().map(object -> lastName(object.key())).collect(Collectors.toSet());
+        List<S3Object> parts = parts();
+        return !paths.stream().map(Listing::lastName).allMatch(names::contains)
+                || parts.stream()
+                        .map(part -> PART_COUNT.matcher(nameOf(part.key())))
+                        .anyMatch(count -> count.find() && Long.parseLong(count.group(1)) > parts.size());
+    }
+
+    private static String lastName(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 
     /** Whether nothing was written or deleted between the two looks. */

@@ -60,5 +60,6 @@ interface Origin {
      * @param beforeBytes is run before the first byte of a file is read, and before a sight is returned
      */
     @Nullable
-    Sight look(String hint, Runnable beforeBytes, Spool.Batch files) throws IOException, InterruptedException;
+    Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files)
+            throws IOException, InterruptedException;
 }

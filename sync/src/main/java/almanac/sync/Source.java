@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from it may hold a password, like {@code headers}, so neither goes into a message or to the cluster
  * @param quiet how long it must be seen to be still before it is read. Zero vouches that each reading of it is whole
+ * @param refusingDuplicates its options without {@code duplicates}, if they have that one
  * @param s3 those of its fields whose names start with {@code s3_}
  */
 public record Source(
@@ -21,6 +22,7 @@ public record Source(
         @Nullable Duration quiet,
         boolean merges,
         UploadOptions options,
+        @Nullable UploadOptions refusingDuplicates,
         Map<String, String> headers,
         Map<String, String> s3) {
     boolean isInBucket() {

@@ -100,7 +100,8 @@ public final class Sources {
                 entry.has("every_seconds") ? seconds(entry, "every_seconds", 1) : Duration.ofSeconds(DEFAULT_SECONDS),
                 entry.has("quiet_seconds") ? seconds(entry, "quiet_seconds", 0) : null,
                 mode.equals("merge"),
-                uploadOptions(options),
+                uploadOptions(options, Set.of("mode")),
+                options.has("duplicates") ? uploadOptions(options, Set.of("mode", "duplicates")) : null,
                 headers,
                 s3);
         if (source.isPrefix() && Duration.ZERO.equals(source.quiet())) {
@@ -110,7 +111,7 @@ public final class Sources {
         return source;
     }
 
-    private static UploadOptions uploadOptions(JsonNode given) {
+    private static UploadOptions uploadOptions(JsonNode given, Set<String> leftOut) {
         UploadOptions options = UploadOptions.DEFAULT;
         for (Map.Entry<String, JsonNode> option : given.properties()) {
             String name = option.getKey();
@@ -122,7 +123,7 @@ public final class Sources {
                     throw new IllegalArgumentException(
                             "the option " + name + " must be a text, a number, true, false or a list of texts");
                 }
-                options = name.equals("mode") ? options : options.plus(name, value.asString());
+                options = leftOut.contains(name) ? options : options.plus(name, value.asString());
             }
         }
         return options;

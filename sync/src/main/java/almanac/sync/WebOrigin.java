@@ -34,7 +34,7 @@ final class WebOrigin implements Origin {
     }
 
     @Override
-    public @Nullable Sight look(String hint, Runnable beforeBytes, Spool.Batch files)
+    public @Nullable Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files)
             throws IOException, InterruptedException {
         try (WebFile.Reply reply = file.open(Validators.parse(hint))) {
             if (reply.isKnown()) {

@@ -7,6 +7,8 @@ import almanac.cli.Installation;
 import almanac.cli.S3Server;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
 import almanac.reference.KnownBug;
 import almanac.sync.Labels;
 import almanac.sync.Pass;
@@ -179,13 +181,48 @@ class SyncTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("sync-tag-replaced-by-a-person")
     void tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart() {
         publish(A);
         pass(url());
         replace("source=mine", B).ok();
         pass(url());
         assertHolds(B);
+        validators = Map.of("ETag", "\"touched\"");
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+        assertHas(http.get(table).ok(), "{'source':'mine','version':2}");
+        publish(C);
+        pass(url());
+        assertHolds(C);
+    }
+
+    @Test
+    void touchedFileIsReadByOnlyOneProcess() {
+        publish(A);
+        pass(url());
+        validators = Map.of("ETag", "\"touched\"");
+        answered.clear();
+        assertThat(List.of(pass(url()), pass(url()))).containsOnly(Result.UNCHANGED);
+        assertThat(answered).extracting(line -> line.substring(0, 3)).containsExactly("200", "304");
+    }
+
+    @Test
+    void noteChangesOnlyFromWhatWasReadAndOutlastsOtherWrites() {
+        http.put(table + "/sync-note", "{'previous':'','note':'a'}").fails(404, "table_not_found");
+        replace("", A).ok();
+        Upload open = almanac.table(tenantName, "prices").openUpload(UploadOptions.DEFAULT.source("mine"));
+        open.putPart(1, Csv.of(B));
+        Http keyed = http.as(token("edit")).with("Idempotency-Key", "note");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(keyed.put(table + "/sync-note", "{'previous':'','note':'a'}")
+                            .version())
+                    .isEqualTo(1);
+        }
+        http.put(table + "/sync-note", "{'previous':'','note':'b'}").fails(412, "source_changed");
+        open.commit(1);
+        open.undo();
+        http.post(table + "/columns", "{'add':['owner']}").ok();
+        http.post(table + "/purge", "").ok();
+        assertHas(via("serve-1").get(table).ok(), "{'source':'mine','sync_note':'a'}");
     }
 
     @Test

@@ -53,6 +53,7 @@ class SyncWritersTest extends ApiContract {
     private static final List<Integer> PARTS = List.of(0, 1, 2, 3);
     private static final String HEADER = "sku,price\n";
     private static final String QUIET = ",'quiet_seconds':20";
+    private static final String LAST_WINS = ",'options':{'duplicates':'last'}";
 
     private final List<String> names = new CopyOnWriteArrayList<>();
     private S3Server s3;
@@ -156,6 +157,7 @@ class SyncWritersTest extends ApiContract {
         assertThat(sync.once()).isFalse();
         turn = () -> {};
         assertThat(sync.once()).as("after the deletion has stopped").isFalse();
+        assertThat(pass(prefix(), "")).as("in a new process").isEqualTo(Result.WAITING);
         assertHolds(1);
     }
 
@@ -173,7 +175,6 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("r1-vsync-1")
     void exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted() {
         export(1);
         pass(prefix(), "");
@@ -186,13 +187,64 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("r1-vsync-4")
-    void sameFilesUnderNamesInAnotherOrderMakeNoVersion() {
+    void exportThatAnEarlierProcessRefusedIsNotLoadedOnceItsBadFileIsDeleted() {
+        replace("", fileOf(1)).ok();
+        export(2);
+        s3.put(key(3), HEADER + "k00,twice\n");
+        s3.put(marker(), "bad");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.FAILED);
+        s3.delete(key(3));
+        assertThat(pass(prefix(), "")).isEqualTo(Result.WAITING);
+        assertHolds(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-%d.csv", "0000%d-of-00004.csv"})
+    void exportThatTellsOfItsFilesIsNotLoadedWithoutOneThoughNoPassSawIt(String name) {
+        List<String> keys = PARTS.stream()
+                .map(part -> tenantName + "/" + name.formatted(part))
+                .toList();
+        String listed = name.contains("-of-") ? "" : "{\"filenames\":[\"/" + String.join("\",\"/", keys) + "\"]}";
+        PARTS.forEach(part -> s3.put(keys.get(part), HEADER + rowsOf(1, part)));
+        s3.put(marker(), listed);
+        s3.delete(keys.getLast());
+        assertThat(pass(prefix(), "")).isEqualTo(Result.WAITING);
+        s3.put(keys.getLast(), HEADER + rowsOf(1, 3));
+        s3.put(marker(), listed);
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(1);
+    }
+
+    @Test
+    void exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded() {
         export(1);
         pass(prefix(), "");
+        s3.delete(key(3));
+        s3.put(marker(), "fewer");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).hasSize(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", LAST_WINS})
+    void sameFilesUnderNamesInAnotherOrderMakeNoVersion(String fields) {
+        export(1);
+        pass(prefix(), fields);
         PARTS.forEach(part -> s3.put(key(3 - part), HEADER + rowsOf(1, part)));
         s3.put(marker(), "again");
-        assertThat(pass(prefix(), "")).isEqualTo(Result.UNCHANGED);
+        assertThat(pass(prefix(), fields)).isEqualTo(Result.UNCHANGED);
+        assertThat(http.get(table).version()).isEqualTo(1);
+    }
+
+    @Test
+    void orderThatChoosesAnotherOfAKeysRowsIsAChange() {
+        for (int last : List.of(1, 0)) {
+            s3.put(key(last), HEADER + "k,one\n");
+            s3.put(key(1 - last), HEADER + "k,other\n");
+            s3.put(marker(), "last " + last);
+            assertThat(pass(prefix(), LAST_WINS)).isEqualTo(Result.UPLOADED);
+            assertThat(rows()).containsExactly(last == 1 ? "k,one" : "k,other");
+        }
     }
 
     @Test
@@ -292,6 +344,10 @@ class SyncWritersTest extends ApiContract {
                 .contents();
         storeTag(prefix(), identityOf(listed.subList(1, listed.size())) + " " + identityOf(listed.subList(0, 1)));
         assertThat(pass(prefix(), "")).isEqualTo(Result.UNCHANGED);
+        s3.delete(key(3));
+        s3.put(key(4), HEADER + rowsOf(2, 3));
+        s3.put(marker(), "again");
+        assertThat(pass(prefix(), "")).as("the same bytes again").isEqualTo(Result.UNCHANGED);
 
         write(tenantName, 0, fileOf(2), true);
         storeTag(url("both"), digest(fileOf(2)) + " Sat, 09 Jan 2027 06:00:00 GMT|\"5-5\"");

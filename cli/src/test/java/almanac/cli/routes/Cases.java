@@ -385,6 +385,16 @@ final class Cases {
                     .json(Map.of("copies", 1000, "shards", 256));
         });
         add(
+                "noteSync",
+                "the longest note",
+                SERVED,
+                (tenant, id) -> tenant.narrow().request(id).json(Map.of("previous", "", "note", text(0, 1024))));
+        add(
+                "noteSync",
+                "too long a note",
+                REFUSED,
+                (tenant, id) -> tenant.narrow().request(id).json(Map.of("previous", "", "note", text(0, 1025))));
+        add(
                 "addColumns",
                 "one column",
                 SERVED,

@@ -64,6 +64,7 @@ final class TableOperations {
                 draft.onceAlone(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> draft.onceAlone(request, () -> drop(request));
             case Operation.Configure configure -> draft.onceAlone(configure.request(), () -> configure(configure));
+            case Operation.NoteSync noting -> draft.onceAlone(noting.request(), () -> noteSync(noting));
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
             case Operation.CommitEdits commit -> uploads.commit(commit);
@@ -135,6 +136,18 @@ final class TableOperations {
             next = next.withShards(shards == Operation.Configure.AUTO_SHARDS ? null : shards);
         }
         draft.transaction().replace(record, placement.withMoreHolders(next));
+        return new Outcome.Committed(table.version());
+    }
+
+    private Outcome noteSync(Operation.NoteSync noting) {
+        if (!table.exists()) {
+            throw draft.name().notFound();
+        }
+        if (!table.deliveries().syncNote().equals(noting.previous())) {
+            throw ErrorCode.SOURCE_CHANGED.because(
+                    "The table's sync_note has changed since it was read. Get it again.");
+        }
+        draft.set(table.with(table.base().with(table.deliveries().noting(noting.note()))));
         return new Outcome.Committed(table.version());
     }
 

@@ -62,6 +62,10 @@ public sealed interface Operation {
         public static final int AUTO_SHARDS = 0;
     }
 
+    /** Replaces what {@code almanac sync} remembers, if that is still {@code previous}. It makes no version. */
+    @JsonTypeName("note-sync")
+    record NoteSync(Request request, String previous, String note) implements Operation {}
+
     /** Gives a request the outcome that was decided elsewhere, and changes records with it, unless its key has one. */
     @JsonTypeName("settle")
     record Settle(Request request, Outcome outcome, PointerStore.Swap records) implements Operation {}

@@ -33,9 +33,10 @@ public record Base(
     static final int FORMAT_VERSION = 5;
 
     private static final int LINEAGE_TAG = 1;
+    private static final int SYNC_NOTE_TAG = 2;
 
     /** Of its {@link Tagged} fields, which include those of its content. */
-    private static final int LAST_TAG = LINEAGE_TAG;
+    private static final int LAST_TAG = SYNC_NOTE_TAG;
 
     /** The history keeps so many files that folds and merges have written anew. Every base lists them. */
     private static final int MOST_PAST = 1000;
@@ -332,6 +333,7 @@ public record Base(
         Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
         new Tagged()
                 .with(LINEAGE_TAG, lineage, Lineage.unknown(version, replacedAt, content), Lineage::encode)
+                .with(SYNC_NOTE_TAG, lineage.deliveries().noteBesideTag(), (note, to) -> to.text(note))
                 .encode(out);
         switch (content) {
             case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
@@ -367,6 +369,10 @@ public record Base(
                 : new Dropped(in.bytes());
         Lineage lineage = tagged.get(
                 LINEAGE_TAG, Lineage.unknown(version, replacedAt, content), from -> Lineage.decode(from, format));
+        String syncNote = tagged.get(SYNC_NOTE_TAG, Decoder::text);
+        if (syncNote != null) {
+            lineage = lineage.with(lineage.deliveries().noting(syncNote));
+        }
         return new Base(version, replacedAt, content, in.list(from -> Past.decode(from, format)), in.number(), lineage);
     }
 

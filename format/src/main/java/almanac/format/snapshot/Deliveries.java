@@ -2,27 +2,43 @@ package almanac.format.snapshot;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a table's feed is doing. No undo, restore or purge takes it back.
  *
  * @param source the tag of the last upload that had one, or empty
+ * @param syncNote all that {@code almanac sync} remembers: its last tag, or what it has noted since. Nobody else's tag replaces it
  * @param replacedMillis when the last replace was committed, or 0
  * @param refusedMillis when a file was last refused, or 0
  */
-public record Deliveries(String source, long replacedMillis, long refusedMillis) {
-    public static final Deliveries NONE = new Deliveries("", 0, 0);
+public record Deliveries(String source, String syncNote, long replacedMillis, long refusedMillis) {
+    public static final Deliveries NONE = new Deliveries("", "", 0, 0);
+
+    /** As every release's sync writes them: a UUID, a digest of the source's address, and more. */
+    private static final Pattern TAG_OF_SYNC = Pattern.compile("[0-9a-f-]{36} [0-9a-f]{32} [0-9a-f]{32}[ :].*");
 
     public Deliveries from(String tag) {
-        return new Deliveries(tag, replacedMillis, refusedMillis);
+        return new Deliveries(tag, TAG_OF_SYNC.matcher(tag).matches() ? tag : syncNote, replacedMillis, refusedMillis);
+    }
+
+    public Deliveries noting(String note) {
+        return new Deliveries(source, note, replacedMillis, refusedMillis);
     }
 
     public Deliveries replacedAt(long millis) {
-        return new Deliveries(source, millis, refusedMillis);
+        return new Deliveries(source, syncNote, millis, refusedMillis);
     }
 
     public Deliveries refusedAt(long millis) {
-        return new Deliveries(source, replacedMillis, millis);
+        return new Deliveries(source, syncNote, replacedMillis, millis);
+    }
+
+    /** Null if {@link #decode} finds the note by itself. */
+    @Nullable
+    String noteBesideTag() {
+        return syncNote.equals(NONE.from(source).syncNote) ? null : syncNote;
     }
 
     void encode(Encoder out) {
@@ -30,6 +46,6 @@ public record Deliveries(String source, long replacedMillis, long refusedMillis)
     }
 
     static Deliveries decode(Decoder in) {
-        return new Deliveries(in.text(), in.number(), in.number());
+        return NONE.from(in.text()).replacedAt(in.number()).refusedAt(in.number());
     }
 }

@@ -52,6 +52,7 @@ final class TableRoutes {
                 Route.of(HttpMethod.PATCH, Route.TABLE, Route.Guard.WRITE, this::configure),
                 Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop)
                         .taking(Route.ABANDON_HISTORY),
+                Route.of(HttpMethod.PUT, Route.TABLE + "/sync-note", Route.Guard.EDIT, this::noteSync),
                 Route.of(HttpMethod.POST, Route.TABLE + "/columns", Route.Guard.WRITE, this::addColumns)
                         .atBuilder(),
                 Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
@@ -112,6 +113,7 @@ final class TableRoutes {
                     "last_upload_age_seconds",
                     uploaded == 0 ? null : Math.max(0, System.currentTimeMillis() - uploaded) / 1000);
             putActivity(described.activity(), reply);
+            reply.put("sync_note", described.activity().deliveries().syncNote());
             reply.put("shards", found.table().base().file().shards());
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
@@ -174,6 +176,18 @@ final class TableRoutes {
         TableName table = exchange.table();
         return exchange.withoutFields(
                 () -> exchange.commit(() -> engine.tables().drop(table, exchange.caller())));
+    }
+
+    private CompletableFuture<Reply> noteSync(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.withFields(List.of("previous", "note"), body -> {
+            String previous = body.text("previous");
+            String note = body.text("note");
+            if (previous == null || note == null) {
+                throw ErrorCode.INVALID_REQUEST.because("The request needs both previous and note.");
+            }
+            return exchange.commit(() -> engine.tables().noteSync(table, exchange.caller(), previous, note));
+        });
     }
 
     private CompletableFuture<Reply> addColumns(Exchange exchange) {
