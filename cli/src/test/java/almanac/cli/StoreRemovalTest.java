@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.Folders;
@@ -163,9 +164,13 @@ class StoreRemovalTest {
                                 new Tally())
                         .damaged())
                 .isEmpty();
-        for (int table = 0; table < TABLES; table++) {
-            assertThat(almanac.ok("export acme/t" + table + " --dir data").out().lines())
-                    .containsExactly("sku,price", "a," + table);
+        try (Almanac admin = connect()) {
+            for (int table = 0; table < TABLES; table++) {
+                try (var export = admin.table("acme/t" + table).export()) {
+                    assertThat(new String(export.csv().readAllBytes(), UTF_8).lines())
+                            .containsExactly("sku,price", "a," + table);
+                }
+            }
         }
     }
 
@@ -175,9 +180,13 @@ class StoreRemovalTest {
         upload();
     }
 
-    private void upload() {
+    private Almanac connect() {
         ClusterConfig config = cluster.config();
-        try (Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())) {
+        return Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+    }
+
+    private void upload() {
+        try (Almanac admin = connect()) {
             admin.createTenant("acme");
             for (int table = 0; table < TABLES; table++) {
                 admin.table("acme/t" + table).replace(Csv.of("sku,price\na," + table + "\n"));
