@@ -50,39 +50,53 @@ abstract class Benchmark implements Callable<Integer> {
         require(data.client || data.format == FileFormat.CSV, "--format needs --client");
         Dataset.Shape shape = plan();
         Report report = new Report(spec.commandLine().getOut());
+        FindingsFolder kept = new FindingsFolder(cluster.dir);
+        Findings findings = new Findings(kept::add);
         try (Testbed testbed = new Testbed(cluster);
                 EventLoops loops = new EventLoops()) {
+            carryOut(shape, testbed, loops, findings, report);
+            if (!findings.isEmpty()) {
+                testbed.keepLogs(kept.path(), spec.commandLine().getErr());
+            }
+        }
+        report.findings(findings);
+        if (findings.isEmpty()) {
+            report.printFigures();
+            return 0;
+        }
+        report.line("kept", "every finding, and the nodes' logs, in %s", kept.path());
+        return findings.violations() > 0 ? WRONG : INCOMPLETE;
+    }
+
+    private void carryOut(Dataset.Shape shape, Testbed testbed, EventLoops loops, Findings findings, Report report)
+            throws InterruptedException {
+        try {
             ClusterConfig config = testbed.start();
             report.line("cluster", "%s", testbed.describe(config));
             report.line("seed", "%d", data.seed);
-            Run run = new Run(config, shape, data, loops, testbed.folder(data.csvDir, false));
-            int exitCode = carryOut(run, testbed, report);
-            if (exitCode == 0) {
-                report.printFigures();
-            } else {
-                testbed.printLogs(spec.commandLine().getErr());
+            Run run = new Run(config, shape, data, loops, findings, testbed.folder(data.csvDir, false));
+            try {
+                measure(run, testbed, report);
+            } finally {
+                run.judgeWaitingAnswers();
             }
-            return exitCode;
-        } catch (ClusterException e) {
-            report.line("FAILED", "%s%nAll its nodes have been stopped.", String.valueOf(e.getMessage()));
-            return INCOMPLETE;
-        }
-    }
-
-    private int carryOut(Run run, Testbed testbed, Report report) throws IOException, InterruptedException {
-        boolean complete = false;
-        try {
-            measure(run, testbed, report);
             if (cluster.running != null && !cluster.keep) {
                 run.dropHotTable();
             }
-            complete = run.model.findings.uncheckedKeys() == 0;
         } catch (BenchException | ClusterException e) {
-            report.line("FAILED", "%s", String.valueOf(e.getMessage()));
+            findings.add(Findings.Kind.FAILED, () -> String.valueOf(e.getMessage()));
+        } catch (IOException | RuntimeException e) {
+            e.printStackTrace(spec.commandLine().getErr());
+            findings.add(Findings.Kind.FAILED, e::toString);
         }
-        report.errors("at the end", run.model.findings);
-        report.violations(run.model.findings);
-        return run.model.findings.violations() > 0 ? WRONG : complete ? 0 : INCOMPLETE;
+        report.errors("at the end", findings);
+        if (findings.uncheckedKeys() > 0) {
+            findings.add(
+                    Findings.Kind.FAILED,
+                    () -> Report.format(
+                            "%,d answers could not be checked: copies or acknowledgements fell too far behind",
+                            findings.uncheckedKeys()));
+        }
     }
 
     final void require(boolean holds, String message) {

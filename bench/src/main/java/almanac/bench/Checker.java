@@ -5,6 +5,8 @@ import java.util.Queue;
 
 /** Holds one thread's answers against the model. Those that ran ahead of an acknowledgement wait here for it. */
 final class Checker {
+    static final String NO_TABLE = "table_not_found";
+
     private static final int MOST_WAITING = 4_000_000;
 
     private record Answer(int table, int copy, int key, long version, long row) {}
@@ -39,6 +41,16 @@ final class Checker {
             }
         }
         model.findings.checked(keys.length);
+    }
+
+    /** No table is dropped under lookups. So a node must not deny one that it has answered from, or is given a version of. */
+    void checkError(Lookup lookup, String code) {
+        if (code.equals(NO_TABLE) && Math.max(lookup.minVersion(), lookup.seenVersion()) > 0) {
+            violation(
+                    lookup,
+                    "found no such table, when asked for version %d and having answered with %d"
+                            .formatted(lookup.minVersion(), lookup.seenVersion()));
+        }
     }
 
     /** Checks the waiting answers whose acknowledgements have come. */

@@ -96,7 +96,8 @@ final class EditTraffic {
             if (reply.isSuccess()) {
                 committed(edit, request, reply.json().path("version").asLong(-1));
             } else if (reply.isOpen()) {
-                run.model.findings.violation(() -> request + " never got an outcome: " + reply.text());
+                run.model.table(edit.table()).editAbandoned(edit.key());
+                unanswered(request + " never got an outcome: " + reply.text());
             } else {
                 refused(edit, reply);
             }
@@ -136,10 +137,16 @@ final class EditTraffic {
     private void refused(Edit edit, Reply reply) {
         boolean rowNotFound =
                 edit.mask() != KeyHistory.WHOLE_ROW && reply.errorCode().equals("row_not_found");
-        if (!rowNotFound) {
+        if (reply.errorCode().equals(Checker.NO_TABLE)) {
+            run.model.findings.violation(() -> "an edit found no table " + run.dataset.name(edit.table()));
+        } else if (!rowNotFound) {
             run.model.findings.error("edit refused " + reply.errorCode());
         }
         run.model.table(edit.table()).editRefused(edit.key(), rowNotFound);
+    }
+
+    private void unanswered(String description) {
+        run.model.findings.add(Findings.Kind.UNANSWERED, () -> description);
     }
 
     /** A token bucket that holds one second's probes. */
@@ -159,7 +166,7 @@ final class EditTraffic {
         probes.sendToAll(edit.table(), run.placement.copiesOf(edit.table()), new int[] {edit.key()}, version, error -> {
             timings.recordSince(replaced ? Series.VISIBLE_REPLACED : Series.VISIBLE_OTHERS, edit.dueNanos());
             if (error != null) {
-                run.model.findings.violation(() -> "version " + version + " never became visible: " + error);
+                unanswered("version " + version + " never became visible: " + error);
             }
             inFlight.decrement();
         });
@@ -168,7 +175,9 @@ final class EditTraffic {
     private void repeat(Request request, long version) {
         inFlight.increment();
         committers.send(request, null, reply -> {
-            if (!reply.isSuccess() || reply.json().path("version").asLong(-1) != version) {
+            if (reply.isOpen()) {
+                unanswered(request + " got no outcome when it was repeated: " + reply.text());
+            } else if (!reply.isSuccess() || reply.json().path("version").asLong(-1) != version) {
                 run.model.findings.violation(() -> "%s got version %d, and then under the same key %d %s"
                         .formatted(request, version, reply.status(), reply.text()));
             }

@@ -1,22 +1,42 @@
 package almanac.bench;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** What went wrong in a run, from any thread. A violation breaks a promise; an error is a request that merely failed. */
+/** What went wrong in a run, from any thread. A finding fails the run; an error is an attempt that merely failed. */
 final class Findings {
+    enum Kind {
+        /** A wrong answer or a loss, which no overload excuses. */
+        WRONG,
+        /** A request that was refused, or had no reply, until the run gave up on it. */
+        UNANSWERED,
+        /** Why the run could not be finished, or not all of it checked. */
+        FAILED
+    }
+
     private static final int EXAMPLES = 10;
 
+    /** Of each kind. A run in which every answer is wrong would otherwise fill the disk. */
+    private static final int MOST_KEPT = 1_000_000;
+
+    private final Consumer<String> keeper;
     private final LongAdder checkedKeys = new LongAdder();
     private final LongAdder uncheckedKeys = new LongAdder();
     private final Map<String, LongAdder> errors = new ConcurrentHashMap<>();
-    private final List<String> examples = new ArrayList<>();
-    private long violations;
+    private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);
+    private final Map<Kind, Long> found = new EnumMap<>(Kind.class);
+
+    /** @param keeper gets each finding at once, after its kind */
+    Findings(Consumer<String> keeper) {
+        this.keeper = keeper;
+    }
 
     void checked(int keys) {
         checkedKeys.add(keys);
@@ -35,18 +55,35 @@ final class Findings {
         return checkedKeys.sum() - uncheckedKeys.sum();
     }
 
-    synchronized void violation(Supplier<String> description) {
-        if (violations++ < EXAMPLES) {
-            examples.add(description.get());
+    void violation(Supplier<String> description) {
+        add(Kind.WRONG, description);
+    }
+
+    synchronized void add(Kind kind, Supplier<String> description) {
+        long count = found.merge(kind, 1L, Long::sum);
+        if (count <= MOST_KEPT) {
+            String text = description.get();
+            if (count <= EXAMPLES) {
+                examples.computeIfAbsent(kind, _ -> new ArrayList<>()).add(text);
+            }
+            keeper.accept(kind + " " + text);
         }
     }
 
-    synchronized long violations() {
-        return violations;
+    synchronized long count(Kind kind) {
+        return found.getOrDefault(kind, 0L);
     }
 
-    synchronized List<String> examples() {
-        return List.copyOf(examples);
+    long violations() {
+        return count(Kind.WRONG);
+    }
+
+    synchronized boolean isEmpty() {
+        return found.isEmpty();
+    }
+
+    synchronized List<String> examples(Kind kind) {
+        return List.copyOf(examples.getOrDefault(kind, List.of()));
     }
 
     void error(String kind) {

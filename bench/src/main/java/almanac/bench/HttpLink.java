@@ -48,6 +48,7 @@ final class HttpLink implements Link {
         boolean absent =
                 keys.length == 1 && reply.status() == 404 && reply.errorCode().equals("row_not_found");
         if (!reply.isSuccess() && !absent) {
+            checker.checkError(lookup, reply.errorCode());
             return reply.errorCode();
         }
         JsonNode answer = reply.json();

@@ -41,6 +41,9 @@ final class KeyHistory {
     /** The edit in flight will get a version above this one. */
     volatile long inFlightAfter = NONE_IN_FLIGHT;
 
+    /** The edit in flight will get no outcome. */
+    volatile boolean isAbandoned;
+
     volatile @Nullable Edit newest;
 
     /** Counts down to the next look for edits to forget. */

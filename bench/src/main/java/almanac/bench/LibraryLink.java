@@ -69,10 +69,13 @@ final class LibraryLink implements Link {
         library.getAsync(query)
                 .whenCompleteAsync(
                         (rows, failure) -> {
-                            if (failure == null) {
+                            String error = failure == null ? null : codeOf(AlmanacException.unwrap(failure));
+                            if (error == null) {
                                 check(lookup, rows);
+                            } else {
+                                checker.checkError(lookup, error);
                             }
-                            lookup.listener().done(failure == null ? null : codeOf(AlmanacException.unwrap(failure)));
+                            lookup.listener().done(error);
                         },
                         loop);
     }

@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** All that a run knows of the cluster's content, shared by its threads. Serving nodes are numbers here. */
 final class Model {
     final Dataset dataset;
-    final Findings findings = new Findings();
+    final Findings findings;
     private final List<String> servingIds;
     private final TableModel[] tables;
     private final byte[][] names;
     private final AtomicLongArray seenVersions;
 
-    Model(Dataset dataset, List<String> servingIds) {
+    Model(Dataset dataset, List<String> servingIds, Findings findings) {
+        this.findings = findings;
         this.dataset = dataset;
         this.servingIds = servingIds;
         tables = new TableModel[dataset.tableCount()];
@@ -45,17 +47,12 @@ final class Model {
         }
     }
 
-    /** Call it once all writes have ended: each version must be one that a write was acknowledged with. */
+    /** Call it once all writes have ended: each version that was acknowledged or answered with must be a write's. */
     void checkVersions(int table) {
-        tables[table].checkVersionsAreExplained();
-        for (int copy = 0; copy < servingIds.size(); copy++) {
-            long seen = seenVersion(table, copy);
-            if (seen > tables[table].latest()) {
-                String where = describe(table, copy);
-                findings.violation(
-                        () -> where + " answered with version " + seen + ", which no write was acknowledged with");
-            }
-        }
+        tables[table].checkVersionsAreExplained(IntStream.range(0, servingIds.size())
+                .mapToLong(copy -> seenVersion(table, copy))
+                .max()
+                .orElse(0));
     }
 
     String describe(int table, int copy) {

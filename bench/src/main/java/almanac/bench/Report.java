@@ -139,18 +139,15 @@ final class Report {
         return errors.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    void violations(Findings findings) {
+    void findings(Findings findings) {
+        for (Findings.Kind kind : Findings.Kind.values()) {
+            findings.examples(kind).forEach(example -> line(kind.name(), "%s", example));
+        }
         line(
                 "checked",
-                "%,d answers against the model: %,d wrong or lost",
+                "%,d answers against the model: %,d wrong or lost; %,d requests unanswered",
                 findings.checkedKeys(),
-                findings.violations());
-        findings.examples().forEach(example -> line("WRONG", "%s", example));
-        if (findings.uncheckedKeys() > 0) {
-            line(
-                    "FAILED",
-                    "%,d more could not be checked: copies or acknowledgements fell too far behind",
-                    findings.uncheckedKeys());
-        }
+                findings.violations(),
+                findings.count(Findings.Kind.UNANSWERED));
     }
 }

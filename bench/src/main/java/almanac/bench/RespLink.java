@@ -109,10 +109,13 @@ final class RespLink implements Link {
             authenticated = authenticated || replies.next(null);
             while (authenticated && !inFlight.isEmpty() && replies.next(inFlight.element())) {
                 Lookup lookup = inFlight.remove();
-                if (replies.error() == null) {
+                String error = replies.error();
+                if (error == null) {
                     checker.check(lookup, replies.version(), replies.rows());
+                } else {
+                    checker.checkError(lookup, error);
                 }
-                lookup.listener().done(replies.error());
+                lookup.listener().done(error);
             }
         }
 

@@ -61,13 +61,19 @@ final class Run {
     private final Path csvFolder;
     private @Nullable Lookups library;
 
-    Run(ClusterConfig cluster, Dataset.Shape shape, DataOptions data, EventLoops loops, Path csvFolder) {
+    Run(
+            ClusterConfig cluster,
+            Dataset.Shape shape,
+            DataOptions data,
+            EventLoops loops,
+            Findings findings,
+            Path csvFolder) {
         this.cluster = cluster;
         this.data = data;
         this.loops = loops;
         this.csvFolder = csvFolder;
         dataset = new Dataset(data.seed, "bench" + UUID.randomUUID().toString().substring(0, 6), shape);
-        model = new Model(dataset, Placement.servingIds(cluster));
+        model = new Model(dataset, Placement.servingIds(cluster), findings);
         usage = new Usage(cluster);
         credentials = Credentials.of(cluster);
         EventLoop control = loops.create("control");
@@ -303,12 +309,17 @@ final class Run {
             }
             model.checkVersions(table);
         });
-        readers.forEach(Reader::finish);
+        judgeWaitingAnswers();
         if (library != null) {
             library.close();
             library = null;
         }
         return model.findings.checkedKeys() - before;
+    }
+
+    /** Those that ran ahead of an acknowledgement. One that still lacks it counts as unchecked. */
+    void judgeWaitingAnswers() {
+        readers.forEach(Reader::finish);
     }
 
     /** The runs that lie over the hot table's file. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.bench.KeyHistory.Edit;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,11 @@ final class TableModel {
     /** The row depends on a write whose acknowledgement is still on its way. Ask again later. */
     static final long UNDECIDED = -3;
 
-    /** The version is older than anything that the model still knows of that key. */
+    /** The version is older than anything that the model still knows of that key, or follows an abandoned edit of it. */
     static final long FORGOTTEN = -4;
 
-    /** An edit is kept for at least this long after it was overwritten, for the sake of copies that lag. */
-    static final int MEMORY_SECONDS = 60;
+    /** An edit is kept for at least this long after it was overwritten, which is longer than the run waits for any answer. */
+    static final int MEMORY_SECONDS = 600;
 
     private static final long NO_UPLOAD = Long.MAX_VALUE;
 
@@ -157,10 +158,30 @@ final class TableModel {
         history.inFlightAfter = KeyHistory.NONE_IN_FLIGHT;
     }
 
-    /** Call it once all writes have ended: a version that nobody was told of is a write that was applied twice. */
-    synchronized void checkVersionsAreExplained() {
-        if (explained != latest) {
-            violation("no write was acknowledged at version %d, though one was at %d".formatted(explained + 1, latest));
+    /** The key's edit in flight will get no outcome. So its row is unknown from then on, and it is not edited again. */
+    synchronized void editAbandoned(int key) {
+        requireNonNull(edited.get(key)).isAbandoned = true;
+    }
+
+    /**
+     * Call it once all writes have ended. A version that nobody was told of is a write that was applied twice, unless an
+     * abandoned edit was sent before it. Each of those explains one version at most.
+     *
+     * @param answered the highest version that a copy has answered with
+     */
+    synchronized void checkVersionsAreExplained(long answered) {
+        PrimitiveIterator.OfLong abandonedAfter = edited.stream()
+                .filter(history -> history.isAbandoned)
+                .mapToLong(history -> history.inFlightAfter)
+                .sorted()
+                .iterator();
+        for (long version = explained + 1; version <= Math.max(latest, answered); version++) {
+            if (!acknowledgedAhead.contains(version)
+                    && !(abandonedAfter.hasNext() && abandonedAfter.nextLong() < version)) {
+                violation("no write has version %d, though one was acknowledged at %d and a copy answered with %d"
+                        .formatted(version, latest, answered));
+                return;
+            }
         }
     }
 
@@ -173,7 +194,10 @@ final class TableModel {
         if (history == null) {
             return rowAt(key, agedEdit(key), version);
         }
-        return version > history.inFlightAfter ? UNDECIDED : rowAt(key, history.newest, version);
+        if (version > history.inFlightAfter) {
+            return history.isAbandoned ? FORGOTTEN : UNDECIDED;
+        }
+        return rowAt(key, history.newest, version);
     }
 
     private @Nullable Edit agedEdit(int key) {

@@ -94,17 +94,20 @@ final class Testbed implements AutoCloseable {
         return Benchmark.secondsSince(startNanos);
     }
 
-    /** Prints the end of each log, since they are about to be removed. */
-    void printLogs(PrintWriter out) throws IOException {
-        if (own != null) {
-            for (NodeConfig node : own.config().nodes()) {
-                Path log = NodeFolder.of(own.config(), node).log();
-                List<String> lines = Files.exists(log) ? Files.readAllLines(log) : List.of();
+    /** Copies the nodes' logs, which are about to be removed, and prints the end of each. */
+    void keepLogs(Path folder, PrintWriter out) throws IOException {
+        if (own == null) {
+            return;
+        }
+        for (NodeConfig node : own.config().nodes()) {
+            Path log = NodeFolder.of(own.config(), node).log();
+            if (Files.exists(log)) {
+                List<String> lines = Files.readAllLines(Files.copy(log, folder.resolve(node.id() + ".log")));
                 lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size())
                         .forEach(line -> out.println(node.id() + " | " + line));
             }
-            out.flush();
         }
+        out.flush();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static almanac.bench.Dataset.HOT;
 import static almanac.bench.KeyHistory.WHOLE_ROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,8 @@ class CheckerTest {
     private static final long EDITED = Row.of(12345, false);
 
     private final Dataset dataset = new Dataset(1, "test", new Dataset.Shape(1, 1, 1, 1000, RowText.NARROW, 0));
-    private final Model model = new Model(dataset, List.of("serve-1", "serve-2"));
+    private final List<String> kept = new ArrayList<>();
+    private final Model model = new Model(dataset, List.of("serve-1", "serve-2"), new Findings(kept::add));
     private final TableModel table = model.table(HOT);
     private final Checker checker = new Checker(model);
     private final long oldRow = dataset.fileRow(HOT, KEY, 0);
@@ -69,7 +71,7 @@ class CheckerTest {
         assertThat(violationsAfter(2, oldRow)).isZero();
         table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
         checker.catchUp();
-        assertThat(model.findings.examples()).singleElement().asString().contains("gave " + Row.describe(oldRow));
+        assertThat(kept).singleElement().asString().contains("gave " + Row.describe(oldRow));
     }
 
     @Test
@@ -107,6 +109,66 @@ class CheckerTest {
     void aPatchThatFindsNoRowWhereThereIsOneIsCaught() {
         table.editSent(KEY);
         table.editRefused(KEY, true);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void everyWrongAnswerIsKeptHoweverManyRequestsWentUnansweredBefore() {
+        put(EDITED, 2);
+        for (int i = 0; i < 50; i++) {
+            model.findings.add(Findings.Kind.UNANSWERED, () -> "an edit got 429");
+        }
+        for (int i = 0; i < 38; i++) {
+            answer(0, 0, 2, oldRow);
+        }
+        assertThat(model.findings.violations()).isEqualTo(38);
+        assertThat(model.findings.examples(Findings.Kind.WRONG)).isNotEmpty();
+        assertThat(kept)
+                .hasSize(88)
+                .filteredOn(line -> line.startsWith("WRONG "))
+                .hasSize(38);
+    }
+
+    @Test
+    void anAbandonedEditExplainsOneVersionAndNoMore() {
+        table.editSent(KEY + 1);
+        table.editAbandoned(KEY + 1);
+        put(EDITED, 3);
+        model.checkVersions(HOT);
+        assertThat(kept).isEmpty();
+        put(EDITED, 5);
+        model.checkVersions(HOT);
+        assertThat(kept).singleElement().asString().contains("no write has version 4");
+    }
+
+    @Test
+    void anAbandonedEditExplainsNoVersionFromBeforeItWasSent() {
+        put(EDITED, 3);
+        table.editSent(KEY + 1);
+        table.editAbandoned(KEY + 1);
+        model.checkVersions(HOT);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void anAbandonedEditHoldsUpTheCheckOfNoOtherKey() {
+        table.editSent(KEY + 1);
+        table.editSent(KEY);
+        checker.check(new Lookup(HOT, 0, new int[] {KEY + 1}, 0, 0, _ -> {}), 2, new long[] {EDITED});
+        answer(0, 0, 2, oldRow);
+        table.editAbandoned(KEY + 1);
+        table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
+        checker.catchUp();
+        assertThat(model.findings.violations()).isOne();
+        assertThat(model.findings.uncheckedKeys()).isOne();
+    }
+
+    @Test
+    void denyingATableThatWasAnsweredFromIsWrongAndARefusalIsNot() {
+        Lookup lookup = new Lookup(HOT, 0, new int[] {KEY}, 0, 1, _ -> {});
+        checker.checkError(lookup, "unavailable");
+        assertThat(kept).isEmpty();
+        checker.checkError(lookup, "table_not_found");
         assertThat(model.findings.violations()).isOne();
     }
 

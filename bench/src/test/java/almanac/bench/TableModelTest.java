@@ -28,7 +28,7 @@ class TableModelTest {
     private static final Dataset.Shape SHAPE = new Dataset.Shape(1, 1, 1, ROWS, RowText.of(RowStyle.DIGITS, 1), 0);
 
     private Dataset dataset = new Dataset(7, "test", SHAPE);
-    private final Findings findings = new Findings();
+    private final Findings findings = new Findings(_ -> {});
     private TableModel model = new TableModel(dataset, HOT, findings);
     private final List<long[]> versions = new ArrayList<>();
     private Map<String, Edited> edits = new HashMap<>();
@@ -43,10 +43,10 @@ class TableModelTest {
             model = new TableModel(dataset, HOT, findings);
         }
         int steps = 3000;
-        int stepsPerSecond = 10;
-        play(new SplittableRandom(seed), steps, stepsPerSecond);
+        int stepsRemembered = 600;
+        play(new SplittableRandom(seed), steps, stepsRemembered);
 
-        int firstRecent = versions.size() - TableModel.MEMORY_SECONDS * stepsPerSecond / 2;
+        int firstRecent = versions.size() - stepsRemembered / 2;
         for (int version = 1; version < versions.size(); version++) {
             for (int key = 0; key < KEYS; key++) {
                 long expected = model.expected(key, version);
@@ -56,16 +56,16 @@ class TableModelTest {
                 }
             }
         }
-        assertThat(findings.examples()).isEmpty();
+        assertThat(findings.examples(Findings.Kind.WRONG)).isEmpty();
     }
 
     @Test
     void forgetsOverwrittenEdits() {
-        play(new SplittableRandom(4), 30_000, 1);
+        play(new SplittableRandom(4), 30_000, 60);
         assertThat(model.size()).isLessThan(10L * KEYS);
     }
 
-    private void play(SplittableRandom random, int steps, int stepsPerSecond) {
+    private void play(SplittableRandom random, int steps, int stepsRemembered) {
         long[] first = new long[KEYS];
         Arrays.setAll(first, key -> dataset.fileRow(HOT, key, 0));
         versions.addAll(List.of(new long[0], first));
@@ -73,7 +73,7 @@ class TableModelTest {
         model.uploadCommitted(0, 1);
         for (int step = 0; step < steps; step++) {
             if (random.nextInt(40) > 0) {
-                edit(random, step / stepsPerSecond);
+                edit(random, step * TableModel.MEMORY_SECONDS / stepsRemembered);
             } else if (base < 0) {
                 model.uploadOpened();
                 base = versions.size() - 1;

@@ -7,6 +7,7 @@ import almanac.checker.nemesis.Nemesis;
 import almanac.checker.nemesis.S3Relay;
 import almanac.checker.record.Entry;
 import almanac.checker.record.Recorder;
+import almanac.checker.verify.Finding;
 import almanac.checker.verify.Report;
 import almanac.checker.verify.Verifier;
 import almanac.checker.workload.Cluster;
@@ -232,6 +233,11 @@ public final class Main {
             record.addAll(Recorder.read(file));
         }
         Report report = Verifier.verify(record);
+        if (!report.findings().isEmpty()) {
+            Path kept = Path.of(files.getFirst() + ".findings");
+            Files.write(kept, report.findings().stream().map(Finding::toString).toList());
+            System.out.println("Every finding is in " + kept);
+        }
         System.out.println(report);
         return report.broken().isEmpty() ? 0 : 1;
     }

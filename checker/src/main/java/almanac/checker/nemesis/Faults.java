@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 
 /** Makes a fault of processes, disks or S3, undoes it, and records it. */
 final class Faults {
@@ -16,7 +17,8 @@ final class Faults {
     private static final Duration SCRUB_PASS = Duration.ofSeconds(7);
 
     private static final int DAMAGE_ROUNDS = 8;
-    private static final Duration FOLD_LIMIT = Duration.ofSeconds(90);
+    private static final int MOST_NIGHTS_TO_A_FOLD = 30;
+    private static final Duration FOLD_DELAY = Duration.ofSeconds(2);
     private static final Duration HOLD_LIMIT = Duration.ofSeconds(20);
 
     private final Scene scene;
@@ -41,6 +43,7 @@ final class Faults {
             case PURGE -> new ErasureFaults(scene).purge();
             case DELETE_TENANT -> new ErasureFaults(scene).deleteTenant();
             case FAULT_IN_INDEX, FAULT_IN_REBASE -> afterLastByte(kind, victims(kind));
+            case KILL_IN_FOLD -> killInFold();
             case DAMAGE_POINTER -> damagePointer();
             case POINTERS_FROZEN -> new FrozenPointers(scene).run();
             case POINTERS_FORMATTED, POINTERS_ROLLED_BACK -> new WrongDisks(scene).replaceAll(kind);
@@ -67,7 +70,7 @@ final class Faults {
     private void inMidStream(Kind kind, List<Node> victims, boolean alike) throws IOException, InterruptedException {
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         try {
-            scene.workload().holdUpload(alike, goOn);
+            holdUpload(kind, alike, goOn);
             scene.sleep(0, 1500);
             goOn.completeOnTimeout(
                     true, scene.random().nextInt(3) == 0 ? 100 : HOLD_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
@@ -88,6 +91,12 @@ final class Faults {
         }
     }
 
+    private void holdUpload(Kind kind, boolean alike, CompletableFuture<?> goOn) {
+        if (!scene.workload().holdUpload(alike, goOn)) {
+            scene.missed(kind, "no upload got under way");
+        }
+    }
+
     /** The copies make a whole file's index between them, and then meet the standing edits if those are many. */
     private void afterLastByte(Kind kind, List<Node> victims) throws IOException, InterruptedException {
         boolean inRebase = kind == Kind.FAULT_IN_REBASE;
@@ -96,7 +105,7 @@ final class Faults {
         }
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         try {
-            scene.workload().holdUpload(inRebase && scene.random().nextInt(3) == 0, goOn);
+            holdUpload(kind, inRebase && scene.random().nextInt(3) == 0, goOn);
             scene.sleep(500, 1500);
         } finally {
             goOn.complete(true);
@@ -123,12 +132,11 @@ final class Faults {
             local.signal(victim, "CONT");
             scene.sleep(2000, 6000);
         } else if (kind == Kind.KILL_AT_COMMIT || kind == Kind.PAUSE_AT_COMMIT) {
-            boolean aimed = scene.workload().awaitCommit(Duration.ofSeconds(20));
+            if (!scene.workload().awaitCommit(Duration.ofSeconds(20))) {
+                scene.missed(kind, "no large upload came to its commit");
+                kind = kind == Kind.KILL_AT_COMMIT ? Kind.KILL : Kind.PAUSE;
+            }
             scene.sleep(0, 200);
-            kind = aimed ? kind : kind == Kind.KILL_AT_COMMIT ? Kind.KILL : Kind.PAUSE;
-        } else if (kind == Kind.KILL_IN_FOLD) {
-            kind = awaitFold() ? kind : Kind.KILL;
-            scene.sleep(0, 400);
         }
         long start = scene.nowMicros();
         switch (kind) {
@@ -147,14 +155,36 @@ final class Faults {
         }
     }
 
-    /** Returns whether a builder has begun to fold the nightly table's differences. */
-    private boolean awaitFold() throws IOException, InterruptedException {
-        long before = local.countLogLines("build", "Folding");
-        long endMicros = scene.nowMicros() + FOLD_LIMIT.toSeconds() * 1_000_000;
-        while (local.countLogLines("build", "Folding") == before && scene.nowMicros() < endMicros) {
-            Thread.sleep(50);
+    /** A fold gives way to any upload, and the workload's own seldom leave enough differences. So they wait meanwhile. */
+    private void killInFold() throws IOException, InterruptedException {
+        Lock turn = scene.workload().nightlyTurn();
+        turn.lockInterruptibly();
+        try {
+            boolean folds = causeFold();
+            if (!folds) {
+                scene.missed(Kind.KILL_IN_FOLD, "no fold began");
+            }
+            scene.sleep(0, 400);
+            make(folds ? Kind.KILL_IN_FOLD : Kind.KILL, victims(Kind.KILL_IN_FOLD));
+        } finally {
+            turn.unlock();
         }
-        return scene.nowMicros() < endMicros;
+    }
+
+    /** Returns whether a builder has begun to fold the nightly table's differences. */
+    private boolean causeFold() throws IOException, InterruptedException {
+        for (int night = 0; night < MOST_NIGHTS_TO_A_FOLD; night++) {
+            long before = local.countLogLines("build", "Folding");
+            scene.workload().sendNightlyFile();
+            long endMicros = scene.nowMicros() + FOLD_DELAY.toSeconds() * 1_000_000;
+            while (scene.nowMicros() < endMicros) {
+                if (local.countLogLines("build", "Folding") > before) {
+                    return true;
+                }
+                Thread.sleep(50);
+            }
+        }
+        return false;
     }
 
     private List<Node> victims(Kind kind) {

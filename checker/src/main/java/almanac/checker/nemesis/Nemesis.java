@@ -23,6 +23,10 @@ public final class Nemesis {
         long deadlineMicros = scene.nowMicros() + limit.toSeconds() * 1_000_000;
         List<Kind> round = new ArrayList<>(kinds);
         round.removeIf(kind -> !kind.appliesTo(scene.local()));
+        kinds.stream()
+                .filter(kind -> !round.contains(kind))
+                .distinct()
+                .forEach(kind -> scene.missed(kind, "this cluster or machine lacks what it needs"));
         boolean erased = false;
         for (int made = 0; made < faults && scene.nowMicros() < deadlineMicros; made++) {
             if (made % round.size() == 0) {

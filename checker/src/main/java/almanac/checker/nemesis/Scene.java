@@ -1,6 +1,7 @@
 package almanac.checker.nemesis;
 
 import almanac.checker.record.Entry.Fault;
+import almanac.checker.record.Entry.Missed;
 import almanac.checker.record.Entry.Recovery;
 import almanac.checker.record.Recorder;
 import almanac.checker.workload.Cluster.Node;
@@ -25,6 +26,10 @@ record Scene(LocalCluster local, Workload workload, Recorder recorder, Random ra
         List<String> ids = nodes.stream().map(Node::id).toList();
         recorder.add(new Fault(label, ids, startMicros, nowMicros()));
         System.out.println(startMicros + " " + label + " " + String.join(" ", ids));
+    }
+
+    void missed(Kind kind, String reason) {
+        recorder.add(new Missed(kind.label(), reason));
     }
 
     /** Runs an operator's command and records it. One that fails throws, with its output. */

@@ -43,6 +43,9 @@ public sealed interface Entry {
     /** A fault, from its start until it was undone. */
     record Fault(String kind, List<String> nodes, long startMicros, long endMicros) implements Entry {}
 
+    /** A fault that was left out, or made without meeting what it aims at. */
+    record Missed(String kind, String reason) implements Entry {}
+
     /** Whether all nodes were running, ready and safe to stop again after a fault. */
     record Recovery(boolean whole, String lastAwaited, long startMicros, long endMicros) implements Entry {}
 

@@ -254,7 +254,10 @@ final class History {
         List<Edited> fitting = results.stream()
                 .filter(result -> change == null || shows(change, result))
                 .toList();
-        if (change != null || results.size() > 1) {
+        if (results.size() > 1 && !changes.containsKey(version)) {
+            report.couldNotCheck(
+                    Promise.EXACT_CHANGES, "The changes that give this order were never read. " + context.get());
+        } else if (change != null || results.size() > 1) {
             report.check(
                     Promise.EXACT_CHANGES,
                     fitting.size() == 1,

@@ -44,4 +44,19 @@ public enum Promise {
     Promise(String text) {
         this.text = text;
     }
+
+    Finding.Kind whenBroken() {
+        return switch (this) {
+            case CLEAR_ERRORS,
+                    UPLOADS_END,
+                    WRITES_END,
+                    CATCH_UP,
+                    LOOKUPS_GO_ON,
+                    PLANNED_STOPS,
+                    EDITS_GO_ON,
+                    ZONE_MAY_BE_LOST,
+                    RECOVERY -> Finding.Kind.UNANSWERED;
+            default -> Finding.Kind.WRONG;
+        };
+    }
 }

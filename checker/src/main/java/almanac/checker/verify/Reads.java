@@ -206,7 +206,10 @@ final class Reads {
     private void checkEnd(String table, List<Call> finals) {
         boolean exported = finals.stream().anyMatch(read -> read.request() instanceof Scan && read.status() == 200);
         if (!exported) {
-            report.check(Promise.SAVED, false, () -> "Table " + table + " could not be exported at the end");
+            report.couldNotCheck(
+                    Promise.SAVED,
+                    "Table " + table
+                            + " was not exported at the end. If the record was cut off, it also lacks the writes in flight, which its last reads may show.");
         }
         long latest = history.known.at(Long.MAX_VALUE);
         finals.stream()

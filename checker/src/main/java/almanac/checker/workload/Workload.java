@@ -23,7 +23,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -211,20 +210,31 @@ public final class Workload implements AutoCloseable {
      * {@code goOn} is completed.
      *
      * @param alike whether the file is much like the last one
+     * @return whether the upload is being held
      */
-    public void holdUpload(boolean alike, CompletableFuture<?> goOn) throws InterruptedException {
-        CountDownLatch midway = new CountDownLatch(1);
+    public boolean holdUpload(boolean alike, CompletableFuture<?> goOn) {
+        CompletableFuture<Boolean> held = new CompletableFuture<>();
         SplittableRandom random = seeds.split();
         load.start(() -> inNightlyTurn(() -> {
             tables.getLast().uploader().holdMidway(random, alike, () -> {
-                midway.countDown();
+                held.complete(true);
                 goOn.join();
             });
-            midway.countDown();
+            held.complete(false);
         }));
-        if (!midway.await(HOLD_PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
-            System.out.println("  No upload got under way, so this fault isn't aimed");
-        }
+        return held.completeOnTimeout(false, HOLD_PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** While a thread holds it, no other uploads to the nightly table. */
+    public Lock nightlyTurn() {
+        return nightlyTurn;
+    }
+
+    /** Uploads a file that is much like the last one, and waits for its outcome. */
+    public void sendNightlyFile() {
+        SplittableRandom random = seeds.split();
+        inNightlyTurn(() -> tables.getLast().uploader().holdMidway(random, true, () -> {}));
     }
 
     /** Gives the nightly table so many edits that its copies take part in the next upload's rebase. */

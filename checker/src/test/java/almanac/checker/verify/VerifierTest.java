@@ -36,6 +36,29 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void keepsEveryWrongAnswer() {
+        for (int i = 0; i < 38; i++) {
+            lookup(0, 2, "wrong-" + i);
+        }
+        assertThat(Verifier.verify(record).findings())
+                .filteredOn(finding -> finding.kind() == Finding.Kind.WRONG)
+                .hasSize(38)
+                .last()
+                .asString()
+                .contains("wrong-37");
+    }
+
+    @Test
+    void anOpenWriteAndAnUnreadOrderFailTheRunButAreNotCalledWrong() {
+        call("second", Step.WRITE, put("y"), 0, "{}");
+        call("third", Step.WRITE, put("z"), 200, "{'version':3}");
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        call("fourth", Step.WRITE, put("w"), 429, "{}");
+        assertThat(Verifier.verify(record).toString())
+                .endsWith("BROKEN: UNANSWERED [WRITES_END], UNCHECKED [SAVED, EXACT_CHANGES]");
+    }
+
+    @Test
     void catchesAnEditThatAnUploadDropped() {
         call("upload", Step.WRITE, EMPTY_FILE, 200, uploaded(3, 2, 0, 1));
         call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 200, "{'version':3,'rows':[null]}");
