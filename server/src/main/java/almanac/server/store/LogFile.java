@@ -36,11 +36,14 @@ import org.slf4j.LoggerFactory;
  * A file of small objects, written in groups with one sync each. A record is {@code magic and version | state |
  * checksum | start of its group | name's length | name | sealed object}. The checksum covers the record's position and
  * a random salt from the file's name, so content that imitates a record is never taken for one.
+ *
+ * <p>A group that has been synced is followed by the next, or else by an <em>end mark</em>. Only one with neither can be torn.
  */
 final class LogFile {
     private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{8}\\.log");
     private static final int MAGIC_AND_VERSION = 0x414c5201;
+    private static final long END_MAGIC_AND_VERSION = 0x414c4501;
     private static final int STATE_AT = 4;
     private static final int CHECKSUM_AT = 5;
     private static final int GROUP_AT = 9;
@@ -161,9 +164,23 @@ final class LogFile {
         }
     }
 
+    /**
+     * Notes that all groups so far are synced. The mark needs no sync of its own: if it doesn't reach the disk, the next start
+     * finds the group whole, and writes it again.
+     */
+    void markEnd() {
+        try {
+            if (size > 0) {
+                Disk.write(channel, size, ByteBuffer.allocate(Long.BYTES).putLong(0, endMarkAt(size)));
+            }
+        } catch (IOException e) {
+            LOG.debug("{} stays without an end mark", path, e);
+        }
+    }
+
     /** The live records of a file that was just opened. What is left of deleted and torn ones is wiped later. */
     List<Stored.InLog> recover() throws IOException {
-        List<Stored.InLog> live = scan(unwiped::add, sectors -> unreadSectors = sectors);
+        List<Stored.InLog> live = scan(unwiped::add, sectors -> unreadSectors = sectors, this::markEnd);
         if (isPartlyUnknown()) {
             live.forEach(record -> found.add(record.position()));
         }
@@ -174,7 +191,7 @@ final class LogFile {
     void recoverHidden(Consumer<Stored.InLog> publish) throws IOException {
         if (unreadSectors.stream().anyMatch(this::canRead)) {
             BitSet stillUnread = new BitSet();
-            for (Stored.InLog record : scan(unwiped::add, stillUnread::or)) {
+            for (Stored.InLog record : scan(unwiped::add, stillUnread::or, this::markEnd)) {
                 if (found.add(record.position())) {
                     publish.accept(record);
                 }
@@ -185,14 +202,15 @@ final class LogFile {
     }
 
     /**
-     * The live records. Damage costs only the records whose headers it hits. A bad record in the last group is a torn
-     * write and is left out; an earlier one was synced, so it stays known and is reported as corrupt when it is read.
+     * The live records. Damage costs only the records whose headers it hits. A bad record in a last group without an end mark
+     * is a torn write and is left out; any other was synced, so it stays known and is reported as corrupt when it is read.
      */
     List<Stored.InLog> scan() throws IOException {
-        return scan(_ -> {}, _ -> {});
+        return scan(_ -> {}, _ -> {}, () -> {});
     }
 
-    private List<Stored.InLog> scan(Consumer<Remains> toWipe, Consumer<BitSet> onBadSectors) throws IOException {
+    private List<Stored.InLog> scan(Consumer<Remains> toWipe, Consumer<BitSet> onBadSectors, Runnable onMissingMark)
+            throws IOException {
         ByteBuffer bytes;
         try {
             bytes = Disk.readOrCorrupt(channel, 0, size);
@@ -201,6 +219,8 @@ final class LogFile {
         }
         List<Stored.InLog> records = decodeAll(bytes);
         int lastGroup = lastGroup(bytes, records);
+        int syncedTo = syncedTo(bytes, records);
+        boolean isTorn = false;
         List<Stored.InLog> live = new ArrayList<>();
         List<Remains> remains = new ArrayList<>();
         int expected = 0;
@@ -214,17 +234,24 @@ final class LogFile {
                         position);
                 remains.add(new Remains(Math.max(expected, lastGroup), position, null));
             }
-            if (bytes.get(position + STATE_AT) == DELETED || (position >= lastGroup && !isWhole(bytes, record))) {
+            if (bytes.get(position + STATE_AT) == DELETED) {
+                remains.add(contentOf(record));
+            } else if (position >= syncedTo && !isWhole(bytes, record)) {
+                isTorn = true;
                 remains.add(contentOf(record));
             } else {
                 live.add(record);
             }
             expected = position + recordBytes(record.seal());
         }
-        remains.add(new Remains(expected, size, null));
+        // The place of the end mark holds no content, even in a torn record.
+        remains.add(new Remains(expected + Long.BYTES, size, null));
         remains.stream().filter(left -> !isZero(bytes, left)).forEach(toWipe);
         // The zeros ahead were not counted as used while the file was written, so they aren't now.
         size = Math.min(size, expected);
+        if (!isTorn && size == expected && !hasEndMarkAt(bytes, size)) {
+            onMissingMark.run();
+        }
         return live;
     }
 
@@ -246,7 +273,7 @@ final class LogFile {
         LOG.warn("{} has {} unreadable sectors; a peer must supply what was there", path, badSectors.cardinality());
         List<Stored.InLog> live = new ArrayList<>();
         List<Stored.InLog> records = decodeAll(bytes);
-        int lastGroup = lastGroup(bytes, records);
+        int syncedTo = syncedTo(bytes, records);
         for (Stored.InLog record : records) {
             int position = record.position();
             int end = position + recordBytes(record.seal());
@@ -254,7 +281,7 @@ final class LogFile {
                     .get(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES))
                     .isEmpty();
             if (bytes.get(position + STATE_AT) == DELETED
-                    || (wasRead && position >= lastGroup && !isWhole(bytes, record))) {
+                    || (wasRead && position >= syncedTo && !isWhole(bytes, record))) {
                 toWipe.accept(contentOf(record));
             } else {
                 live.add(record);
@@ -388,6 +415,23 @@ final class LogFile {
 
     private static int lastGroup(ByteBuffer bytes, List<Stored.InLog> records) {
         return records.isEmpty() ? 0 : bytes.getInt(records.getLast().position() + GROUP_AT);
+    }
+
+    /** The mark is searched for, since the headers just before it may be damaged. */
+    private int syncedTo(ByteBuffer bytes, List<Stored.InLog> records) {
+        int lastGroup = lastGroup(bytes, records);
+        return IntStream.range(lastGroup, bytes.limit())
+                .filter(at -> hasEndMarkAt(bytes, at))
+                .findFirst()
+                .orElse(lastGroup);
+    }
+
+    private boolean hasEndMarkAt(ByteBuffer bytes, int position) {
+        return position + Long.BYTES <= bytes.limit() && bytes.getLong(position) == endMarkAt(position);
+    }
+
+    private long endMarkAt(int position) {
+        return END_MAGIC_AND_VERSION << 32 | Integer.toUnsignedLong(salt + position);
     }
 
     private static boolean isZero(ByteBuffer bytes, Remains remains) {

@@ -104,6 +104,8 @@ final class SmallObjectLog implements AutoCloseable {
             }
             if (file.size() >= fileBytes) {
                 finishFile();
+            } else {
+                file.markEnd();
             }
         } catch (IOException | RuntimeException | Error e) {
             // After a failed sync the kernel may have dropped the pages, so nothing more goes into this file.
@@ -125,6 +127,7 @@ final class SmallObjectLog implements AutoCloseable {
 
     private void finishFile() {
         if (current != null) {
+            current.markEnd();
             current.finish();
             current = null;
         }

@@ -62,6 +62,34 @@ class LogRecoveryTest {
     }
 
     @Test
+    void savedObjectAtALogsEndIsNotTakenForTorn() throws IOException {
+        Path log = write("a");
+        int last = records(log, 1).length - 1;
+        flip(log, last);
+        try (LocalObjects objects = open()) {
+            objects.wipeDeleted();
+            objects.wipeDeleted();
+            objects.freeDeadLogs();
+        }
+        assertThat(recover("a")).containsExactly(Wire.Found.CORRUPT);
+
+        flip(log, last);
+        assertThat(recover("a")).containsExactly(Wire.Found.YES);
+    }
+
+    @Test
+    void lastGroupThatAStartHasFoundWholeIsNeverTakenForTorn() throws IOException {
+        Path log = write("a", "b");
+        // As an earlier release or a power cut leaves it.
+        byte[] whole = records(log, 2);
+        Files.write(log, whole);
+        assertThat(recover("a", "b")).containsOnly(Wire.Found.YES);
+
+        flip(log, whole.length - 1);
+        assertThat(recover("a", "b")).containsExactly(Wire.Found.YES, Wire.Found.CORRUPT);
+    }
+
+    @Test
     void contentThatImitatesARecordIsNotTakenForOne() throws IOException {
         Path first = write("forged");
         byte[] record = Files.readAllBytes(first);
@@ -139,7 +167,13 @@ class LogRecoveryTest {
         assertThat(log).exists();
     }
 
-    /** The file without the zeros that follow its records. */
+    private static void flip(Path log, int at) throws IOException {
+        byte[] bytes = Files.readAllBytes(log);
+        bytes[at] ^= 1;
+        Files.write(log, bytes);
+    }
+
+    /** The file without the end mark and the zeros that follow its records. */
     private static byte[] records(Path log, int count) throws IOException {
         return Arrays.copyOf(Files.readAllBytes(log), count * LogFile.recordBytes(new Seal("a", LENGTH, 0, 0)));
     }
