@@ -1,7 +1,7 @@
 # Store disks that were replaced in turn come back together
 
 Names: three-old-stores
-State: open
+State: fixed, but for [the last second](three-stores-lose-their-last-second.md)
 
 ## Who found it
 
@@ -23,12 +23,16 @@ Having the peers remember the tags was dropped: with three store nodes, the defa
 
 A folder that is enrolled reconciles anew. Before, an empty node that had compared itself with other empty ones was ready as soon as one real disk was back, and so could settle before it had copied that disk. That was read in the code.
 
-What remains: the writes are saved only if a stand-in folder still exists. A snapshot of the present folder has its tag, so three such rollbacks at once go unnoticed, as the README says. So the bug is only narrowed. A fix looks possible and was not tried, for lack of time: the map could note how far each folder has synced, and a folder behind that would count as replaced. Two replaced disks at once are admitted as two lost ones are.
+What remains: the writes are saved only if a stand-in folder still exists. Two replaced disks at once are admitted as two lost ones are.
+
+A snapshot of the present folder has its tag, so three such rollbacks at once still went unnoticed. A third model gave the tag a stamp, which the node raises at each start and once a second while objects arrive. The folder has each stamp before the map does, so a folder with a lower one counts as replaced.
+The stamp is the file's content and not its name, so that a snapshot which is copied over the folder replaces it. A damaged stamp passes, or one flipped bit would stop a cluster with one store node.
+On real processes, 96c6bcdd took snapshots of three running nodes. They are now refused, also at their second start, and heal once one later disk is back.
 
 ## Cost
 
-After each start a store node takes puts only once it has heard from the pointer service. The map has one more record for each store node, its folder one more empty file, and a witness's answer one more field.
+After each start a store node takes puts only once it has heard from the pointer service. The map has one more record for each store node, its folder one more empty file, and a witness's answer one more field. A store node that takes objects adds one small sync and one swap a second. A sole store node that is rolled back now needs `cluster force --store`.
 
 ## Test
 
-`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which was the expected failure, now also with three nodes and with the cure. Two more there cover disks that come back in turn, and the command. `AdmissionTest` has the rule, and `StoreErasTest.folderInDoubtIsOnlyRead` the node that is held back. `EmptyStoresTest.storeIsRefusedWhenThreeDisksAreRolledBackAtOnce` shows what remains, and is expected to fail.
+`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which was the expected failure, now also with three nodes and with the cure. Two more there cover disks that come back in turn, and the command. `AdmissionTest` has the rule, and `StoreErasTest.folderInDoubtIsOnlyRead` the node that is held back. `EmptyStoresTest.storeIsRefusedWhenThreeDisksAreRolledBackAtOnce` was the expected failure for snapshots, and `snapshotsOfThreeRunningNodesAreRefused` has those of running nodes. `FolderTagTest` has damage to the stamp.

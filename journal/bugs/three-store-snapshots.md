@@ -12,4 +12,4 @@ No answer was wrong, and no version was given out twice. Every file is named by 
 ended as `table_damaged`, and were named among the troubles. Their lookups got 503 once no copy was left. The other 12 were whole.
 
 The start isn't refused, and a committer that still has a table in memory goes on confirming writes to it, which are then part of the damaged table. That is as for any loss of all three replicas.
-To refuse, the map would have to follow each folder's progress, and would still miss the last moments. That was not built.
+To refuse, the map would have to follow each folder's progress, and would still miss the last moments. That was [built later](three-old-stores.md).

@@ -17,7 +17,10 @@ import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.FolderTag;
 import almanac.server.identity.ForceMark;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
 import almanac.server.node.RunningNode;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -200,7 +203,6 @@ class EmptyStoresTest {
     }
 
     @Test
-    @KnownBug("three-old-stores")
     void storeIsRefusedWhenThreeDisksAreRolledBackAtOnce() throws Exception {
         start(3);
         cluster.killAll();
@@ -209,6 +211,30 @@ class EmptyStoresTest {
         }
         cluster.up();
         createPrices();
+        putBackAtOnce();
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+    }
+
+    @Test
+    void snapshotsOfThreeRunningNodesAreRefused() throws Exception {
+        start(3);
+        createPricesAfterSnapshots();
+        putBackAtOnce();
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+    }
+
+    @Test
+    @KnownBug("three-stores-lose-their-last-second")
+    void storeIsRefusedWhenThreeDisksLackOnlyWhatCameAfterTheirLastStamps() throws Exception {
+        start(3);
+        createPricesAfterSnapshots();
+        for (NodeConfig store : threeStores()) {
+            cluster.kill(store.id());
+            // As if the node had died before its next stamp.
+            Files.write(tagIn(home.resolve(store.id())), Files.readAllBytes(tagIn(disk(store))));
+        }
         putBackAtOnce();
 
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
@@ -362,6 +388,25 @@ class EmptyStoresTest {
         Table prices = admin.table("acme/prices");
         prices.replace(Csv.of("sku,price\na,1\n"));
         return prices;
+    }
+
+    private void createPricesAfterSnapshots() throws Exception {
+        for (NodeConfig store : threeStores()) {
+            FrozenFormatsTest.copy(disk(store), home.resolve(store.id()));
+        }
+        try (OperatorMap map = new OperatorMap(cluster.config(), PeerNetwork.forOperator(cluster.config()))) {
+            long before = map.read().revision();
+            createPrices().put("b", Map.of("price", "2"));
+            Installation.await(
+                    "the map has later stamps",
+                    () -> map.read().of(FolderTag.FAMILY).values().stream().allMatch(tag -> tag.stamp() > before));
+        }
+    }
+
+    private static Path tagIn(Path disk) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(disk, "folder-*")) {
+            return files.iterator().next();
+        }
     }
 
     private List<NodeConfig> threeStores() {

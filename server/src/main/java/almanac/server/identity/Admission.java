@@ -26,15 +26,20 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether this store node's folder may take writes, if it is empty or not the one that the node used last. It may
+ * Decides whether this store node's folder may take writes, if it is empty, rolled back, or not the one that the node used last. It may
  * stand in for a volume that isn't mounted, and be thrown away; or it may be that volume, and lack what the stand-in took.
  * So it may only while every object has a replica on some node that holds its share. Any thread.
  */
 public final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final long STAMP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final String TWIN =
             "Another process answers under this store node's name, with another folder. Stop the one that was replaced";
 
@@ -57,6 +62,10 @@ public final class Admission {
     private volatile long run;
 
     private volatile @Nullable String refusal;
+
+    private long stampedArrivals;
+    private long stampedAtNanos;
+    private CompletableFuture<?> reporting = completedFuture(true);
 
     public Admission(String self, Path folder, Witness witness, StoreNodeMarks store, Roster roster)
             throws IOException {
@@ -128,7 +137,7 @@ public final class Admission {
         FolderTag own = tag;
         OptionalLong claimed = service.run();
         run = claimed.orElse(0);
-        boolean isOwnFolder = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
+        boolean isOwnFolder = own != null && own.covers(node.catalog().get(FolderTag.FAMILY, self));
         StoreRun named = node.catalog().get(StoreRun.FAMILY, self);
         if (hasRun && named != null && named.id() != run) {
             hasRun = false;
@@ -139,6 +148,8 @@ public final class Admission {
             if (isOusted) {
                 takeNameBack(service);
             }
+            stamp(node.catalog(), service);
+            reportStamp(node).join();
             enterRun(new StoreRun(run), node, service);
         }
         enrolled = isOwnFolder && hasRun;
@@ -147,11 +158,47 @@ public final class Admission {
             if (standing == Standing.SETTLED) {
                 service.continueRun();
             }
+            keepStamping(node, service);
             settle(point, node.catalog(), service.hasCaughtUp());
         } else if (!isOwnFolder) {
             hasRun = false;
             enrol(point, node, service);
         }
+    }
+
+    /** It doesn't wait for the pointer service, since the node has other steps to take while that is down. */
+    private void keepStamping(Node node, StoreService service) {
+        if (service.arrivals() != stampedArrivals && System.nanoTime() - stampedAtNanos > STAMP_NANOS) {
+            stamp(node.catalog(), service);
+        }
+        if (reporting.isDone()) {
+            reporting = reportStamp(node);
+        }
+    }
+
+    /** Sets the folder apart from its snapshots so far. A disk that is too full for that must go on, or nothing would free its room. */
+    private void stamp(Catalog catalog, StoreService service) {
+        stampedAtNanos = System.nanoTime();
+        long arrivals = service.arrivals();
+        FolderTag next = Objects.requireNonNull(tag).at(catalog.revision());
+        try {
+            if (!next.equals(tag) && next.covers(catalog.get(FolderTag.FAMILY, self))) {
+                next.saveStampIn(folder);
+                tag = next;
+                stampedArrivals = arrivals;
+            }
+        } catch (IOException e) {
+            LOG.debug("{} keeps its last stamp", folder, e);
+        }
+    }
+
+    private CompletableFuture<?> reportStamp(Node node) {
+        Catalog catalog = node.catalog();
+        FolderTag own = Objects.requireNonNull(tag);
+        Versioned<FolderTag> named = catalog.read(FolderTag.FAMILY, self);
+        return own.covers(named.value()) && !own.equals(named.value()) && own.stamp() <= catalog.revision()
+                ? node.scheduler().spawn(() -> catalog.swap(new Transaction().replace(named, own)))
+                : completedFuture(true);
     }
 
     private void enterRun(StoreRun claimed, Node node, StoreService service) {
@@ -192,7 +239,7 @@ public final class Admission {
         }
         inTask(node, catalog::sync);
         FolderTag last = catalog.get(FolderTag.FAMILY, self);
-        if (last != null && !last.equals(own) && !forced) {
+        if (last != null && !own.covers(last) && !forced) {
             try {
                 callRoll(point, catalog).forEach(Roll::requireRoomForAnEmptyNode);
                 requireOwnName(own, askPeersWhoHasThisName());
@@ -208,8 +255,10 @@ public final class Admission {
         inTask(
                 node,
                 () -> catalog.update(transaction -> {
-                    if (!own.equals(catalog.get(FolderTag.FAMILY, self))) {
-                        transaction.replace(catalog.read(FolderTag.FAMILY, self), own);
+                    if (!own.covers(catalog.get(FolderTag.FAMILY, self))) {
+                        transaction.replace(
+                                catalog.read(FolderTag.FAMILY, self),
+                                own.at(Math.min(own.stamp(), catalog.revision())));
                     }
                 }));
         keep(own);
@@ -218,7 +267,7 @@ public final class Admission {
     private void keep(FolderTag own) {
         if (tag == null) {
             try {
-                own.saveIn(folder);
+                own.createIn(folder);
                 tag = own;
                 new ForceMark(folder).remove();
             } catch (IOException e) {
@@ -294,7 +343,10 @@ public final class Admission {
     }
 
     private List<Roll> callRoll(Point point, Catalog catalog) {
-        return callRoll(point, id -> catalog.get(FolderTag.FAMILY, id)).join();
+        // Read before the nodes are asked, since their stamps move on.
+        Map<String, FolderTag> lastUsed = new HashMap<>();
+        catalog.list(FolderTag.FAMILY, "").forEach(named -> lastUsed.put(named.name(), named.value()));
+        return callRoll(point, lastUsed::get).join();
     }
 
     /** One roll for each list under which objects may lie. */
@@ -335,7 +387,7 @@ public final class Admission {
                     .toList();
             if (isPastFirstStart() && mayHoldAllOfAnObject(empty)) {
                 throw new Refusal(
-                        "The store nodes %s all lack their data, as when volumes aren't mounted, or come back after other folders have stood in for them, and some objects have no other replica. Put back the disks that belong together: those that they used last. If they are lost, recover a backup, or give those objects up with `almanac cluster force --store`"
+                        "The store nodes %s all lack their data, as when volumes aren't mounted, are rolled back, or come back after other folders have stood in for them, and some objects have no other replica. Put back the disks that belong together: those that they used last. If they are lost, recover a backup, or give those objects up with `almanac cluster force --store`"
                                 .formatted(empty.stream().map(NodeConfig::id).toList()));
             }
             throw ErrorCode.UNAVAILABLE.because(
@@ -358,7 +410,7 @@ public final class Admission {
                 return word != null
                         && word.seen() != null
                         && word.tag() != null
-                        && word.tag().equals(lastUsed.apply(id));
+                        && word.tag().covers(lastUsed.apply(id));
             });
         }
 
@@ -377,7 +429,8 @@ public final class Admission {
 
         private boolean isReplaced(String id, Testimony word) {
             FolderTag last = lastUsed.apply(id);
-            return last != null && !last.equals(word.tag()) && !isForced(word.standing(), word.tag());
+            FolderTag tag = word.tag();
+            return last != null && (tag == null || !tag.covers(last)) && !isForced(word.standing(), tag);
         }
 
         private boolean isForeign(Testimony word) {

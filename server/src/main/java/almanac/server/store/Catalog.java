@@ -120,6 +120,10 @@ final class Catalog {
         return new Wire.Arrivals(seals, new Wire.Cursor(run, last), last, partial);
     }
 
+    synchronized long lastArrival() {
+        return lastArrival;
+    }
+
     int objects() {
         return byName.size();
     }

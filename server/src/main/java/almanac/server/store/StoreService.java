@@ -165,6 +165,11 @@ public final class StoreService implements AutoCloseable {
         return isReady() && peers.followers().allMatch(PeerFollower::isFullyReconciled);
     }
 
+    /** Rises with each object that this process finds or saves. */
+    public long arrivals() {
+        return objects.catalog().lastArrival();
+    }
+
     /** The node is ready again only once it has copied what it lacks, as after a start. */
     public void reconcileAnew() {
         ledger.setWhole(false);

@@ -14,12 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
-    private static final FolderTag LAST_USED = FolderTag.random();
+    private static final FolderTag LAST_USED = FolderTag.random().at(50);
 
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, wiped though the map names its folder, marked, healing, settled, forced, replaced since, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, wiped though the map names its folder, marked, healing, settled, forced, replaced since, rolled back (b), stamped ahead of the map, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
@@ -46,6 +46,13 @@ class AdmissionTest {
         "erhs, refused",
         "rrfs, admitted",
         "r??s, waits",
+        "b, refused",
+        "bbs, admitted",
+        "bba, admitted",
+        "bbb, refused",
+        "bbbs, refused",
+        "brws, refused",
+        "bb?, waits",
         "uuu, refused",
         "uuuu, refused",
         "uus, admitted",
@@ -118,6 +125,8 @@ class AdmissionTest {
         FolderTag tag = switch (kind) {
             case 'e', 'w', 'f', 'u' -> null;
             case 'r' -> FolderTag.random();
+            case 'b' -> LAST_USED.at(49);
+            case 'a' -> LAST_USED.at(51);
             default -> LAST_USED;
         };
         return new Testimony("a node", seen, false, null, standing, tag, 0);
