@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeStatus {
     static final String SLOW = "slow";
     static final String DISK_STALLED = "disk_stalled";
+    static final String CUT_OFF_FROM = "cut_off_from";
 
     private static final long ASK_MILLIS = 1000;
     private static final long EXPOSURE_MILLIS = 10_000;
@@ -79,6 +80,7 @@ final class NodeStatus {
     private final Door door;
     private final FolderWatch folders;
     private final NodeIdentity identity;
+    private final Isolation isolation;
     private final @Nullable CertificateWatch certificates;
     private final @Nullable PointerService pointer;
     private final @Nullable StoreService store;
@@ -100,6 +102,7 @@ final class NodeStatus {
         this.door = door;
         this.folders = folders;
         this.identity = identity;
+        this.isolation = new Isolation(engine.node(), self);
         this.certificates =
                 roster.atStart().usesTls() ? new CertificateWatch(TlsFiles.of(roster.atStart(), self.host())) : null;
         this.pointer = pointer;
@@ -162,6 +165,7 @@ final class NodeStatus {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put(SLOW, engine.node().members().isSlow(self.id()));
         details.put(DISK_STALLED, folders.isStalled());
+        details.put(CUT_OFF_FROM, isolation.unreached());
         details.put("config", config());
         if (certificates != null) {
             details.put("tls", certificates.status(Instant.now()));
@@ -225,14 +229,14 @@ final class NodeStatus {
             }
         });
         StandIns standIns = new StandIns(cluster, reports);
-        Set<String> ready = standIns.ready();
-        Exposure exposure = exposure(ready.stream()
+        Set<String> connected = standIns.connected();
+        Exposure exposure = exposure(connected.stream()
                 .collect(Collectors.toMap(
                         id -> id,
                         id -> Set.copyOf(requireNonNull(reports.get(id)).loading()))));
         Map<String, Object> status = new Verdict(standIns, waits).status();
         status.putAll(describe(standIns, exposure));
-        status.put("zones", new ZoneRisks(cluster, ready, standIns.weakStores(), exposure).status());
+        status.put("zones", new ZoneRisks(cluster, connected, standIns.weakStores(), exposure).status());
 
         return status;
     }

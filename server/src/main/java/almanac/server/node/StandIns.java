@@ -35,6 +35,15 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         return those(Report::ready);
     }
 
+    /** Those that are ready, and reach the services that they need. */
+    Set<String> connected() {
+        return those(report -> report.ready() && unreachedBy(report).isEmpty());
+    }
+
+    static List<?> unreachedBy(Report report) {
+        return report.details().get(NodeStatus.CUT_OFF_FROM) instanceof List<?> services ? services : List.of();
+    }
+
     /** The store nodes that lack objects or room for more, or can't tell what they lack. */
     Set<String> weakStores() {
         Set<String> ready = ready();
@@ -97,7 +106,8 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
                                         .allMatch(list -> list.size() >= StoreNodes.MAX_REPLICAS)
                                 && standIns.stream()
                                         .noneMatch(report -> isInDoubt(report) || isCutOff(report, others)));
-            case COMMIT, BUILD -> !standIns.isEmpty();
+            case COMMIT, BUILD ->
+                standIns.stream().anyMatch(report -> unreachedBy(report).isEmpty());
             case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
         };
     }

@@ -55,6 +55,11 @@ record Verdict(StandIns nodes, List<Wait> waits) {
                 outages.add("No node with the role " + role.label() + " is ready.");
             }
         }
+        List<String> committers =
+                cluster.with(Role.COMMIT).stream().map(NodeConfig::id).toList();
+        if (outages.isEmpty() && committers.stream().noneMatch(nodes.connected()::contains)) {
+            outages.add("No committer reaches both the pointer service and the store, so writes fail.");
+        }
         return outages;
     }
 
@@ -90,6 +95,10 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         }
         if (!report.ready()) {
             return Optional.of(node.id() + " is not ready.");
+        }
+        if (!StandIns.unreachedBy(report).isEmpty()) {
+            return Optional.of(node.id() + " doesn't reach the "
+                    + StandIns.unreachedBy(report).getFirst() + ".");
         }
         if (Boolean.TRUE.equals(report.details().get(NodeStatus.SLOW))) {
             return Optional.of(node.id() + " is slow.");

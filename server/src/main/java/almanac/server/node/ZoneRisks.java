@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the loss of each zone would cost now.
  *
+ * @param ready the nodes that are ready, and not cut off
  * @param weakStores the store nodes that lack objects or room for more, or can't tell what they lack
  * @param exposure null if no node could say
  */

@@ -10,6 +10,7 @@ import almanac.server.node.NodeStatus.Report;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -61,18 +62,45 @@ class VerdictTest {
         assertThat(verdict(Map.of("a", LEADER, "b", full, "c", full))).startsWith("down");
     }
 
+    @Test
+    void clusterIsDownOnceNoCommitterReachesBothServices() {
+        Report withoutStore = with(NodeStatus.CUT_OFF_FROM, List.of("store"));
+        Report withoutMap = with(NodeStatus.CUT_OFF_FROM, List.of("pointer service"));
+        Map<String, Object> leading = new HashMap<>(LEADER.details());
+        leading.putAll(withoutStore.details());
+        Report leader = new Report(true, false, 0, 1, List.of(), leading);
+
+        assertThat(verdict(Map.of("a", leader, "b", FOLLOWER, "c", withoutMap)))
+                .containsExactly(
+                        "degraded", List.of("a doesn't reach the store.", "c doesn't reach the pointer service."));
+        assertThat(verdict(Map.of("a", leader, "b", withoutStore, "c", withoutMap)))
+                .startsWith("down");
+    }
+
+    @Test
+    void nodeThatIsCutOffStandsInForNoOther() {
+        StandIns nodes = standIns(Map.of("a", LEADER, "b", with(NodeStatus.CUT_OFF_FROM, List.of("pointer service"))));
+        NodeConfig builder = new NodeConfig(
+                "a", List.of(Role.BUILD), URI.create("http://127.0.0.1:1"), "a", null, null, null, null, null);
+
+        assertThat(nodes.connected()).containsExactly("a");
+        assertThat(nodes.canSpare(builder, null)).isFalse();
+    }
+
     private static Report with(String field, Object value) {
         return new Report(true, false, 0, 1, List.of(), Map.of(field, value));
     }
 
     private static Collection<Object> verdict(Map<String, Report> reports, Wait... waits) {
+        return new Verdict(standIns(reports), List.of(waits)).status().values();
+    }
+
+    private static StandIns standIns(Map<String, Report> reports) {
         List<NodeConfig> nodes = Stream.of("a", "b", "c")
                 .map(id ->
                         new NodeConfig(id, List.of(Role.values()), URI.create("http://127.0.0.1:1"), id, 2, 3, 4, 5, 6))
                 .toList();
-        return new Verdict(new StandIns(new ClusterConfig(Path.of(""), nodes, Map.of()), reports), List.of(waits))
-                .status()
-                .values();
+        return new StandIns(new ClusterConfig(Path.of(""), nodes, Map.of()), reports);
     }
 
     private static Report report(boolean ready, String role) {
