@@ -99,7 +99,7 @@ public final class Almanac implements AutoCloseable {
                 TableSummary::new);
     }
 
-    /** Opens the fast path for lookups. If the cluster is down, this returns within a second and connects later. */
+    /** Opens the fast path for lookups, and its first connection. If the cluster is down, this returns within a second and connects later. */
     public Lookups openLookups() {
         return openLookups(LookupOptions.DEFAULT);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +61,28 @@ final class Lane {
         this.routes = routes;
         this.seen = transport.seen();
         this.pendingKeys = pendingKeys;
+    }
+
+    /**
+     * Opens the first links. A process's first connection loads so much code that it could use up a lookup's deadline. The result
+     * completes once one is ready, all have failed, or the nodes have had half a deadline. May be called from any thread.
+     */
+    CompletableFuture<Void> connect(List<Routes.Target> targets) {
+        CompletableFuture<Void> settled = new CompletableFuture<>();
+        var unused = CompletableFuture.runAsync(() -> targets.forEach(this::open), loop)
+                .thenComposeAsync(
+                        opened -> {
+                            loop.schedule(
+                                    () -> settled.complete(null),
+                                    options.deadline().toNanos() / 2,
+                                    TimeUnit.NANOSECONDS);
+                            return CompletableFuture.allOf(links.values().stream()
+                                    .map(link -> link.ready.thenRun(() -> settled.complete(null)))
+                                    .toArray(CompletableFuture<?>[]::new));
+                        },
+                        loop)
+                .whenComplete((all, failure) -> settled.complete(null));
+        return settled;
     }
 
     /** May be called from any thread. */
@@ -161,15 +184,7 @@ final class Lane {
                 if (link != null) {
                     routes.doubtAddresses();
                 }
-                links.put(
-                        target,
-                        new Link(
-                                this,
-                                target,
-                                loop,
-                                transport.token(),
-                                transport.options().tls(),
-                                link != null));
+                open(target);
             } else if (!link.hasRoomFor(lookup)) {
                 lookup.lastProblem = SLOW_TENANT;
             } else if (link.isReady() && !lookup.sentOn.contains(link) && mayAsk(link, lookup)) {
@@ -182,6 +197,18 @@ final class Lane {
             }
         }
         return lastResort;
+    }
+
+    private void open(Routes.Target target) {
+        links.put(
+                target,
+                new Link(
+                        this,
+                        target,
+                        loop,
+                        transport.token(),
+                        transport.options().tls(),
+                        links.containsKey(target)));
     }
 
     private boolean mayAsk(Carrier carrier, PendingLookup lookup) {

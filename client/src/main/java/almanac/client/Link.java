@@ -16,6 +16,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -41,6 +42,9 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
     }
 
     private record Sent(PendingLookup lookup, long atNanos, long atTick) {}
+
+    /** Completes when the greeting is answered, and is cancelled if the link closes first. */
+    final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     private final Lane lane;
     private final Routes.Target target;
@@ -242,6 +246,7 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
             greetedAtNanos = System.nanoTime();
             state = State.READY;
             lane.linkOpened();
+            ready.complete(null);
         }
     }
 
@@ -306,6 +311,7 @@ final class Link extends ChannelInboundHandlerAdapter implements Carrier {
         failure = problem;
         closedAtNanos = System.nanoTime();
         channel.close();
+        ready.cancel(false);
         for (Sent sent = owed.poll(); sent != null; sent = owed.poll()) {
             giveBack(sent.lookup());
         }

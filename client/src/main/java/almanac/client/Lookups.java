@@ -44,6 +44,13 @@ public final class Lookups implements AutoCloseable {
             lanes.add(new Lane(threads.next(), transport, options, routes, pendingKeys));
         }
         routes.awaitFirst(options.deadline().toNanos() / 2);
+        CompletableFuture<?>[] connected =
+                lanes.stream().map(lane -> lane.connect(routes.someNearest())).toArray(CompletableFuture<?>[]::new);
+        try {
+            awaitEnd(CompletableFuture.allOf(connected));
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     public Rows get(TableName table, String... keys) {
@@ -96,12 +103,7 @@ public final class Lookups implements AutoCloseable {
             }
         }
         try {
-            Semaphore ended = new Semaphore(0);
-            result.whenComplete((rows, failure) -> ended.release());
-            Waits.of(() -> {
-                ended.acquire();
-                return null;
-            });
+            awaitEnd(result);
             return result.get();
         } catch (ExecutionException failed) {
             throw ((AlmanacClientException) Objects.requireNonNull(failed.getCause())).here();
@@ -109,6 +111,15 @@ public final class Lookups implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new UnavailableException(Problem.interrupted());
         }
+    }
+
+    private static void awaitEnd(CompletableFuture<?> future) throws InterruptedException {
+        Semaphore ended = new Semaphore(0);
+        future.whenComplete((result, failure) -> ended.release());
+        Waits.of(() -> {
+            ended.acquire();
+            return null;
+        });
     }
 
     /** Closes the connections. Lookups that are still unanswered fail. */

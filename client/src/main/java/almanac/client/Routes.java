@@ -3,6 +3,7 @@ package almanac.client;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ final class Routes implements AutoCloseable {
     private static final int MAX_DOUBTS = 100_000;
     private static final long FIRST_FETCH_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int SHARED_ROUTES = 256;
+    private static final int FIRST_TARGETS = 3;
 
     /**
      * A serving node's RESP port. Lookups that it must forward get a connection of their own, since replies come in order
@@ -56,8 +58,8 @@ final class Routes implements AutoCloseable {
     private volatile List<Route> shared = List.of(new Route(List.of(), List.of(), 0));
 
     private List<Placement.Node> nodes = List.of();
-    private Map<String, Target> copies = Map.of();
-    private Set<String> nearNodes = Set.of();
+    private volatile Map<String, Target> copies = Map.of();
+    private volatile Set<String> nearNodes = Set.of();
     private long refreshedAtNanos = System.nanoTime() - REFRESH_NANOS;
     private long revision;
 
@@ -91,6 +93,17 @@ final class Routes implements AutoCloseable {
     Route throughAnyNode(TableName table) {
         List<Route> all = shared;
         return all.get(Math.floorMod(table.hashCode(), all.size()));
+    }
+
+    /** A few serving nodes at random, of the client's zone if it has any. */
+    List<Target> someNearest() {
+        Set<String> near = nearNodes;
+        List<Target> targets = new ArrayList<>(copies.values());
+        Collections.shuffle(targets);
+        return targets.stream()
+                .filter(target -> near.isEmpty() || near.contains(target.node()))
+                .limit(FIRST_TARGETS)
+                .toList();
     }
 
     /** Has the table's placement fetched soon. */

@@ -53,6 +53,10 @@ final class FakeCopy implements AutoCloseable {
         return server.getLocalPort();
     }
 
+    boolean wasConnectedTo() {
+        return !connections.isEmpty();
+    }
+
     void freeze() {
         awake = new CompletableFuture<>();
     }

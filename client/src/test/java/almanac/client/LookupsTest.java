@@ -29,6 +29,25 @@ class LookupsTest extends FakeCluster {
     }
 
     @Test
+    void firstConnectionIsMadeBeforeAnyLookupsDeadlineRuns() {
+        lookups = almanac.openLookups(PATIENT);
+
+        await(() -> copies.stream().anyMatch(FakeCopy::wasConnectedTo));
+        assertThat(copies).allMatch(copy -> copy.lookups.isEmpty());
+    }
+
+    @Test
+    void lookupsOpenWhileNoCopyAnswersAndConnectLater() throws IOException {
+        copies.get(0).kill();
+        copies.get(1).kill();
+        copies.get(2).freeze();
+        lookups = almanac.openLookups(PATIENT);
+
+        copies.forEach(FakeCopy::revive);
+        assertThat(lookups.get(PRICES, "k").found(0)).isTrue();
+    }
+
+    @Test
     void ownTokenThatARecoveryLostIsForgottenAndACallersIsRefused() {
         long recovery = 1L << 50;
         lookups = almanac.openLookups(PATIENT);
