@@ -1,7 +1,7 @@
 # A node's replies went back to an older version
 
 Names: forwarded-lookups, forwarded-lookups-went-back
-State: open, for a node that restarts while it reaches no pointer node. The other cases are fixed
+State: fixed
 
 ## Who found it
 
@@ -33,9 +33,25 @@ So a copy that was already cut off when the node started is passed over, and the
 
 A barrier for each such lookup was dropped, since it would refuse them all in an outage. So was an age in place of a revision: in an outage no copy can show that it was current a moment ago.
 
-**What stays open.** A node that starts while it reaches no pointer node has no such revision. It is promised to forward to the copies that lived on, and if the one that it last heard from is silent, another may be behind.
-Asking all copies doesn't help while one is silent, and refusing then would let one lost node stop these lookups. A note in `/dev/shm`, like a serving node's, would cover a restart of the process but no reboot. That was not built.
+## A node that starts without a barrier
+
+Such a node had no floor at all. Another model found three ways for it to go back, in the simulation.
+
+| The node | What it did | Now |
+|---|---|---|
+| Has no map | It forwarded to a copy behind the one that it last asked | Another node passes a barrier for it, and that revision is its floor. Until one can, it answers 503 |
+| Serves by a borrowed map | Its own copy was behind what it had forwarded | Its note in `/dev/shm` has the revisions that it forwarded, by the hash of the table's name. A copy that can't be shown to have them doesn't answer |
+| The same, but can't load its copy | It forwarded to a copy behind its own former one | The note has the revisions of its own copies too, and a forwarded lookup carries the higher of the two |
+
+One revision for all tables was dropped: mirrors stop at different revisions when the pointer service dies, so the node that is furthest on could forward nothing.
+
+**This costs availability.** While the whole pointer service is down, a node that has rebooted, one that doesn't serve and has restarted, and one that restarts while the store is down too, no longer forward. 0.3.0-preview promised both that they do and that they never go back.
+After a reboot both can't hold: the node's own copy may have been the only one to hear of the last commit, and nothing in reach tells. For a node that doesn't serve, asking every serving node or a note of its own would often do. Neither was built.
+The nodes that lived on still answer, and so do serving processes that restart with their notes.
+
+The note grows by 256 KiB, and each commit costs a copy one hash and one store.
 
 ## Test
 
-`CopiesTest.laggingNodeRefusesRatherThanGoBackWhileTheCopiesAheadAreSilent` and `copyThatFindsItselfDamagedForwardsToNoOlderOne`, which fail without the fix. `FloorsTest` has the restart and the many tables, which failed too, and the open case as `nodeThatRestartsWithoutThePointerServiceDoesNotGoBack`.
+`CopiesTest.laggingNodeRefusesRatherThanGoBackWhileTheCopiesAheadAreSilent` and `copyThatFindsItselfDamagedForwardsToNoOlderOne`, which fail without the fix. So do the cases of `FloorsTest` for restarts, reboots, borrowed maps and many tables.
+`StrandedNodesTest.forwardsToTheCopiesThatLivedOnWithTheirLabel` still demands the forwarding that was given up, and is now an expected failure of [restart-in-an-outage](restart-in-an-outage.md).

@@ -21,10 +21,12 @@ It [asks the nodes that lived on, and forwards](../slow-nodes.md#a-node-that-sta
 
 The bug stays open where every copy's machine reboots, or where both services are down. A second model checked the argument. A rebooted node can't tell its disk from an older one, nor learn what it has answered since, so any answer could go backward. The copies' last edits may also be nowhere but in the store.
 
+For the same reason, a node without a map [no longer forwards](forwarded-lookups-went-back.md#a-node-that-starts-without-a-barrier) while no node reaches the pointer service.
+
 ## Cost
 
 None outside such an outage.
 
 ## Test
 
-`StrandedNodesTest`. Its `everyCopyRebootsInAnOutageAndStillAnswers` is expected to fail.
+`StrandedNodesTest`. Its `everyCopyRebootsInAnOutageAndStillAnswers` and `forwardsToTheCopiesThatLivedOnWithTheirLabel` are expected to fail.

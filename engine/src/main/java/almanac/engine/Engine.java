@@ -161,7 +161,15 @@ public final class Engine {
                 new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets),
                 node.fileRows());
         return new Copies(
-                node.id(), node.settings(), node.catalog(), node.holders(), disk, residences, files, resumption);
+                node.id(),
+                node.settings(),
+                node.catalog(),
+                node.holders(),
+                disk,
+                residences,
+                files,
+                resumption,
+                resumption);
     }
 
     private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {

@@ -75,8 +75,9 @@ public final class Copies {
             MappedFiles disk,
             Residences residences,
             CopyFiles files,
-            Standstills standstills) {
-        this.copies = new HeldCopies(catalog, settings);
+            Standstills standstills,
+            FloorNotes floorNotes) {
+        this.copies = new HeldCopies(catalog, settings, floorNotes);
         this.residences = residences;
         this.self = self;
         this.settings = settings;
@@ -231,7 +232,7 @@ public final class Copies {
             return false;
         }
         Copy copy = copies.get(name);
-        if (copy != null && copy.levelAtRevision >= revision) {
+        if (copy != null && Math.max(copy.levelAtRevision, copy.generation()) >= revision) {
             return true;
         }
         Pointer pointer = catalog.get(Pointer.FAMILY, name.toString());

@@ -22,6 +22,7 @@ public final class Copy {
     private static final long WAKE_MILLIS = 1000;
 
     public final TableName name;
+    final Floors floors;
     final Signal published = new Signal();
     public final Warmth warmth = new Warmth();
 
@@ -76,7 +77,8 @@ public final class Copy {
     /** Null unless the shelf has its present state. */
     private Shelving.@Nullable Place shelved;
 
-    Copy(TableName name) {
+    Copy(TableName name, Floors floors) {
+        this.floors = floors;
         this.name = name;
     }
 
@@ -131,7 +133,7 @@ public final class Copy {
     }
 
     /** Of the pointer whose snapshot it holds, or 0. */
-    long generation() {
+    public long generation() {
         CopyState.Loaded held = held();
         return held == null ? 0 : held.generation();
     }
@@ -153,10 +155,13 @@ public final class Copy {
         published.awaitUntil(scheduler, () -> sleeper == null, WAKE_MILLIS);
     }
 
-    /** Takes what a load has brought, and answers from it unless the copy was withdrawn meanwhile. */
+    /** Takes what a load has brought, and answers from it unless the copy was withdrawn meanwhile, or this node would go back. */
     void publish(CopyState.Loaded next) {
         setback = null;
-        become(state instanceof CopyState.Withdrawn ? new CopyState.Withdrawn(next) : next);
+        become(
+                state instanceof CopyState.Withdrawn || !floors.admit(this, next.generation())
+                        ? new CopyState.Withdrawn(next)
+                        : next);
     }
 
     /** Stops answering at once, also from what a running load brings. The next load starts from nothing. */

@@ -1,6 +1,7 @@
 package almanac.engine.copy;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.copy.FloorNotes.Source;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ public final class Floors {
 
     private final Catalog catalog;
     private final Function<TableName, @Nullable Copy> copies;
+    private final FloorNotes notes;
     private final int mostTables;
 
     /** For tables without a copy here. The one that was asked for longest ago goes first. */
@@ -35,10 +37,11 @@ public final class Floors {
 
     /** For a node that doesn't serve. */
     public Floors(Catalog catalog, Settings settings) {
-        this(catalog, settings, _ -> null);
+        this(catalog, settings, _ -> null, FloorNotes.NONE);
     }
 
-    Floors(Catalog catalog, Settings settings, Function<TableName, @Nullable Copy> copies) {
+    Floors(Catalog catalog, Settings settings, Function<TableName, @Nullable Copy> copies, FloorNotes notes) {
+        this.notes = notes;
         this.catalog = catalog;
         this.copies = copies;
         this.mostTables = Math.clamp(settings.cacheBytes() / CACHE_BYTES_PER_TABLE, 1, MOST_TABLES);
@@ -46,11 +49,40 @@ public final class Floors {
 
     public Floor of(TableName name) {
         long version = versionOf(name);
-        return new Floor(version, version > 0 ? 0 : Math.max(forgottenRevision, catalog.firstBarrierRevision()));
+        if (version > 0) {
+            return new Floor(version, 0);
+        }
+        long inherited = Math.max(notes.inherited(Source.OWN, name), notes.inherited(Source.OTHER, name));
+        return new Floor(0, Math.max(inherited, Math.max(forgottenRevision, catalog.firstBarrierRevision())));
+    }
+
+    /** Takes a barrier that another node has passed since this process started, in place of a first one of its own. */
+    public void noteBarrier(long revision) {
+        forgottenRevision = Math.max(forgottenRevision, revision);
     }
 
     /** @param revision one by which that version was committed */
-    public void note(TableName name, long version, long revision) {
+    public void noteForwarded(TableName name, long version, long revision) {
+        notes.leave(Source.OTHER, name, revision);
+        note(name, version, revision);
+    }
+
+    /** Whether the mirror has all of the table that an earlier process has forwarded. A borrowed one may not. */
+    boolean isInMirror(TableName name) {
+        return catalog.revision() >= notes.inherited(Source.OTHER, name);
+    }
+
+    /** Whether this node's copy may answer from that generation of its pointer. If so, that is noted. */
+    boolean admit(Copy copy, long generation) {
+        boolean isLevel = copy.wanted != null && copy.wanted.generation() == generation;
+        if (generation < notes.inherited(Source.OTHER, copy.name) && !(isLevel && isInMirror(copy.name))) {
+            return false;
+        }
+        notes.leave(Source.OWN, copy.name, generation);
+        return true;
+    }
+
+    private void note(TableName name, long version, long revision) {
         newestRevision = Math.max(newestRevision, revision);
         Copy copy = copies.apply(name);
         if (copy != null) {

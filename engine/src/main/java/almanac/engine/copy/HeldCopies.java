@@ -16,8 +16,8 @@ final class HeldCopies {
     private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
     final Floors floors;
 
-    HeldCopies(Catalog catalog, Settings settings) {
-        floors = new Floors(catalog, settings, copies::get);
+    HeldCopies(Catalog catalog, Settings settings, FloorNotes notes) {
+        floors = new Floors(catalog, settings, copies::get, notes);
     }
 
     @Nullable
@@ -32,7 +32,7 @@ final class HeldCopies {
     Copy getOrMake(TableName name) {
         Copy copy = copies.get(name);
         if (copy == null) {
-            copy = new Copy(name);
+            copy = new Copy(name, floors);
             copy.relayedVersion = floors.versionOf(name);
             copies.put(name, copy);
         }

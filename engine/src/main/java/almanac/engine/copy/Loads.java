@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
 import almanac.engine.task.Permits;
@@ -85,6 +86,10 @@ final class Loads {
         return copy.wanted == null
                 || scheduler.troubles().attempt(TROUBLE, copy.name, () -> {
                     try {
+                        if (!copy.floors.isInMirror(copy.name)) {
+                            throw ErrorCode.UNAVAILABLE.because(
+                                    "The borrowed map lacks a version that this node has forwarded.");
+                        }
                         PropagationWorkflow workflow = begin(copy);
                         workflow.run();
                         if (workflow.hasPutOffShards()) {

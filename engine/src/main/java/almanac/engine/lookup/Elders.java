@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a node forward lookups that has started while the pointer service or the store is down, and so has no map. It asks the
- * nodes that lived on whose a token is and where a table is, until it has a map of its own, or by {@link Resumption}. Tasks only.
+ * nodes that lived on whose a token is and where a table is, until it has a map of its own, or by {@link Resumption}.
+ * One of them must pass a barrier for it, since nothing else tells how far this node's earlier answers went. Tasks only.
  */
 public final class Elders {
     /** A start that is merely slow needs none of this. */
@@ -55,6 +56,15 @@ public final class Elders {
 
     record Located(Whereabouts whereabouts, long tenantGeneration) {}
 
+    /** The reply is a revision that covers all that was committed before the call. */
+    @JsonTypeName("pass-barrier")
+    record Barrier() implements Call<Long> {
+        @Override
+        public Class<Long> replyType() {
+            return Long.class;
+        }
+    }
+
     private final Node node;
     private final Catalog catalog;
     private final Tokens tokens;
@@ -67,6 +77,7 @@ public final class Elders {
     private final Map<String, Long> tenantGenerations = new HashMap<>();
 
     private @Nullable Long othersHadOneAtMillis;
+    private @Nullable Long barrierRevision;
 
     public Elders(Node node, Tokens tokens, Revocations revocations) {
         this.node = node;
@@ -80,6 +91,10 @@ public final class Elders {
     public void start() {
         node.calls().answer(Vouch.class, this::vouch);
         node.calls().answer(Locate.class, this::locate);
+        node.calls().answer(Barrier.class, _ -> {
+            catalog.sync();
+            return catalog.revision();
+        });
         node.scheduler().start("forget what others said", () -> {
             while (!catalog.servesLookups()) {
                 node.scheduler().sleep(REMEMBERED_MILLIS);
@@ -132,6 +147,16 @@ public final class Elders {
                 : new Located(
                         located.whereabouts(),
                         tenantGenerations.getOrDefault(table.tenant(), located.tenantGeneration()));
+    }
+
+    /** Where another node's mirror was after a barrier since this process started. Null until one has passed it. */
+    @Nullable
+    Long barrier() {
+        Long passed = barrierRevision != null ? barrierRevision : ask(new Barrier(), wholeMaps(""));
+        if (passed != null) {
+            barrierRevision = passed;
+        }
+        return passed;
     }
 
     private boolean isStranded() {

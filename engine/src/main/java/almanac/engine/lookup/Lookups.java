@@ -297,6 +297,11 @@ public final class Lookups {
             throw ErrorCode.UNAVAILABLE.because(
                     "This node has no map yet, and the others know of no " + lookup.table() + ". Ask another.");
         }
+        Long barrier = elders.barrier();
+        if (barrier == null) {
+            return null;
+        }
+        floors.noteBarrier(barrier);
         List<String> holders = new ArrayList<>(located.whereabouts().holders());
         holders.remove(node.id());
         Collections.rotate(holders, node.id().hashCode());

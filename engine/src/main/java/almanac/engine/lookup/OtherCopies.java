@@ -251,7 +251,7 @@ final class OtherCopies {
 
     private Answer keep(Relayed.Reply reply) {
         Answer sent = requireNonNull(reply.answer());
-        floors.note(lookup.table(), sent.version(), reply.revision());
+        floors.noteForwarded(lookup.table(), sent.version(), reply.revision());
         KnownColumns columns = known;
         return allowance.keep(lookup.table(), columns == null ? sent : columns.restore(sent), charge::force);
     }

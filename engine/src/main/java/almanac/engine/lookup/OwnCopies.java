@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Catalog;
-import almanac.engine.catalog.Pointer;
-import almanac.engine.catalog.Versioned;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
 import almanac.engine.core.AlmanacException;
@@ -208,10 +206,12 @@ final class OwnCopies {
         throw noCopy(lookup.table());
     }
 
-    /** That of the table's last commit, which no copy here is ahead of. */
+    /** One by which all was committed that the copy has answered from. */
     private long revisionOf(Relayed lookup) {
-        Versioned<Pointer> pointer = node.pointer(lookup.table());
-        return pointer.value() != null ? pointer.generation() : node.catalog().revision();
+        Copy copy = copies.get(lookup.table());
+        return copy != null && copy.view() != null
+                ? copy.generation()
+                : node.catalog().revision();
     }
 
     /** Until this mirror has the asker's tenant, the copy may be of an earlier one with that name. */

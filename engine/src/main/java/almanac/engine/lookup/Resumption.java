@@ -7,6 +7,7 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.ServingRun;
 import almanac.engine.copy.Copies;
+import almanac.engine.copy.FloorNotes;
 import almanac.engine.copy.Standstills;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one. See
  * journal/restart-in-outage.md. Tasks only.
  */
-public final class Resumption implements Standstills {
+public final class Resumption implements Standstills, FloorNotes {
 
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
@@ -45,6 +46,14 @@ public final class Resumption implements Standstills {
 
     private @Nullable Watermark watermark;
     private Set<Long> inherited = Set.of();
+
+    /** The last process's, which takes this one's floors until it has a watermark of its own. */
+    private @Nullable Watermark takenOver;
+
+    /** Null unless this process has borrowed its map. */
+    private @Nullable Watermark inheritedFloors;
+
+    private long newestFloor;
 
     public Resumption(Node node, Revocations revocations, Budget budget, Proof proof) {
         this.node = node;
@@ -81,7 +90,31 @@ public final class Resumption implements Standstills {
                 .map(left -> new ServingRun(left.run()))
                 .filter(left -> left.equals(catalog.get(ServingRun.FAMILY, node.id())))
                 .orElseGet(runs::begin);
-        watermark = Watermark.begin(proof, run.id(), era(), catalog.revision());
+        watermark = current().next(proof, run.id(), era(), catalog.revision(), newestFloor);
+        takenOver = null;
+    }
+
+    @Override
+    public void leave(Source source, TableName table, long revision) {
+        newestFloor = Math.max(newestFloor, revision);
+        current().raiseFloor(source, hash(table.toString()), revision);
+    }
+
+    @Override
+    public long inherited(Source source, TableName table) {
+        return inheritedFloors == null ? 0 : inheritedFloors.floor(source, hash(table.toString()));
+    }
+
+    /** The one that the next process would find. */
+    private Watermark current() {
+        if (watermark != null) {
+            return watermark;
+        }
+        if (takenOver == null) {
+            takenOver =
+                    Watermark.leftIn(proof).map(left -> left.continuedIn(proof)).orElseGet(Watermark::blank);
+        }
+        return takenOver;
     }
 
     @Override
@@ -95,7 +128,11 @@ public final class Resumption implements Standstills {
     }
 
     private long fingerprint(TableName table, long generation) {
-        return new KeyHash(node.settings().seed()).of((table + " " + generation).getBytes(UTF_8)) | 1;
+        return hash(table + " " + generation) | 1;
+    }
+
+    private long hash(String text) {
+        return new KeyHash(node.settings().seed()).of(text.getBytes(UTF_8));
     }
 
     private void resumeWhenDue(Watermark left, Copies copies) {
@@ -136,7 +173,12 @@ public final class Resumption implements Standstills {
         if (catalog.hasSynced() || (catalog.revision() > 0 && era() != era)) {
             return false;
         }
-        Watermark continued = left.continuedIn(proof);
+        Watermark continued = current();
+        if (continued.run() != left.run()) {
+            // The proof has been deleted since it was read.
+            return false;
+        }
+        inheritedFloors = continued.copy();
         // This process may take those copies further.
         inherited = continued.takeStandstills();
         catalog.borrow(map, steps.get());

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.copy.FloorNotes;
+import almanac.engine.copy.FloorNotes.Source;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Proof;
@@ -25,11 +27,11 @@ import java.util.stream.LongStream;
 
 /**
  * A serving node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
- * use the map of a node that was a moment behind. The process may die between any two stores. Tasks only.
+ * use the map of a node that was a moment behind. It also has the {@link FloorNotes}. The process may die between any two stores. Tasks only.
  */
 final class Watermark {
 
-    private static final long FORMAT = 1;
+    private static final long FORMAT = 2;
 
     /** There are two logs, which are filled in turn. One holds about a second of 4,000 commits. */
     static final int LOG_BYTES = 384 << 10;
@@ -45,7 +47,12 @@ final class Watermark {
     /** As many tables as commit in a second of the full load. */
     private static final int MOST_STANDSTILLS = 4096;
 
-    private static final int LOGS_AT = STANDSTILLS_AT + MOST_STANDSTILLS * Long.BYTES;
+    private static final int FLOORS_AT = STANDSTILLS_AT + MOST_STANDSTILLS * Long.BYTES;
+
+    /** For each source. Tables that share a place get the highest of their floors. */
+    private static final int FLOOR_PLACES = 16_384;
+
+    private static final int LOGS_AT = FLOORS_AT + 2 * FLOOR_PLACES * Long.BYTES;
 
     /** All that a lookup rests on. Some other records hold rows, which no purge would reach here. */
     private static final List<String> LOGGED =
@@ -57,8 +64,23 @@ final class Watermark {
         this.memory = memory;
     }
 
-    static Watermark begin(Proof proof, long run, long era, long revision) {
-        Watermark draft = new Watermark(MemorySegment.ofArray(new byte[LOGS_AT + 2 * LOG_BYTES]));
+    /** One on the heap, which proves nothing. */
+    static Watermark blank() {
+        return new Watermark(MemorySegment.ofArray(new byte[LOGS_AT + 2 * LOG_BYTES]));
+    }
+
+    /**
+     * Begins the next, after a barrier up to that revision.
+     *
+     * @param newestFloor the highest that this process has noted. Any above both is of a history that has ended
+     */
+    Watermark next(Proof proof, long run, long era, long revision, long newestFloor) {
+        Watermark draft = blank();
+        for (int place = 0; place < FLOOR_PLACES; place++) {
+            draft.raiseFloor(Source.OWN, place, revision);
+            draft.raiseFloor(
+                    Source.OTHER, place, Math.min(floor(Source.OTHER, place), Math.max(revision, newestFloor)));
+        }
         draft.set(FORMAT_AT, FORMAT);
         draft.set(RUN_AT, run);
         draft.set(ERA_AT, era);
@@ -76,6 +98,25 @@ final class Watermark {
 
     Watermark continuedIn(Proof proof) {
         return new Watermark(proof.begin(memory.toArray(JAVA_BYTE)));
+    }
+
+    Watermark copy() {
+        return new Watermark(MemorySegment.ofArray(memory.toArray(JAVA_BYTE)));
+    }
+
+    long floor(Source source, long tableHash) {
+        return get(floorAt(source, tableHash));
+    }
+
+    void raiseFloor(Source source, long tableHash, long revision) {
+        if (revision > floor(source, tableHash)) {
+            set(floorAt(source, tableHash), revision);
+        }
+    }
+
+    private static long floorAt(Source source, long tableHash) {
+        long place = (source == Source.OWN ? 0L : FLOOR_PLACES) + Math.floorMod(tableHash, FLOOR_PLACES);
+        return FLOORS_AT + place * Long.BYTES;
     }
 
     long run() {

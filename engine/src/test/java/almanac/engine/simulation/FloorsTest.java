@@ -12,7 +12,6 @@ import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,7 +95,6 @@ class FloorsTest {
     }
 
     @Test
-    @KnownBug("forwarded-lookups-went-back")
     void nodeThatRestartsWithoutThePointerServiceDoesNotGoBack() {
         Scene.large(scene -> {
             Machine asked = scene.cluster.machine("build-2");
@@ -111,6 +109,83 @@ class FloorsTest {
                 assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"build-2", "serve-2"})
+    void nodeThatRebootsWhileThePointerServiceIsDownRefusesUntilAnotherHasPassedABarrier(String id) {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(id);
+            Network.Hold news = leaveOneCopyBehind(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+            asked.proof = new FakeProof();
+            restartWithoutAMap(scene, asked);
+            isolateTheCopiesAhead(scene, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+
+            news.release();
+            List.of(BEHIND, "commit-1").forEach(other -> scene.network.mend(other, Network.POINTER));
+            scene.outside.sleep(5000);
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void servingProcessThatBorrowsItsMapDoesNotAnswerFromACopyBehindWhatItForwarded() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(BEHIND);
+            Machine lender = leaveALenderBehindToo(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            for (int round = 0; round < 2; round++) {
+                restartBeside(scene, lender, asked);
+                assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+            }
+        });
+    }
+
+    @Test
+    void servingProcessThatCannotLoadItsCopyAgainForwardsToNoOlderOne() {
+        Scene.large(scene -> {
+            Machine lender = leaveALenderBehindToo(scene);
+            Machine asked = scene.cluster.machine(scene.front.engine.node().placement(TABLE).holders().stream()
+                    .filter(holder -> !holder.equals(BEHIND))
+                    .findFirst()
+                    .orElseThrow());
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            scene.network.cut(asked.id, Network.STORE);
+            isolateTheCopiesAhead(scene, asked);
+            restartBeside(scene, lender, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+        });
+    }
+
+    /** Returns a node whose whole map ends at version 1. */
+    private static Machine leaveALenderBehindToo(Scene scene) {
+        Machine lender = scene.cluster.machine("build-2");
+        scene.replace("", file(4, "1"));
+        scene.outside.sleep(2000);
+        List.of(BEHIND, lender.id).forEach(id -> scene.network.cut(id, Network.POINTER));
+        scene.outside.sleep(4000);
+        scene.put("k0", "a=2");
+        return lender;
+    }
+
+    private static void restartBeside(Scene scene, Machine lender, Machine asked) {
+        for (Machine machine : scene.cluster.machines) {
+            scene.network.cut(machine.id, Network.POINTER);
+            if (!machine.equals(lender) && !scene.cluster.with(Role.SERVE).contains(machine)) {
+                scene.isolate(machine);
+            }
+        }
+        asked.crash();
+        asked.start();
+        scene.outside.sleep(10_000);
+        assertThat(asked.engine.node().catalog().servesLookups()).isTrue();
     }
 
     /** At version 1, where the others have 2. */
@@ -137,9 +212,10 @@ class FloorsTest {
         assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
     }
 
-    private static void isolateTheCopiesAhead(Scene scene) {
+    private static void isolateTheCopiesAhead(Scene scene, Machine... spared) {
         scene.cluster.with(Role.SERVE).stream()
-                .filter(machine -> !machine.id.equals(BEHIND))
+                .filter(machine ->
+                        !machine.id.equals(BEHIND) && !List.of(spared).contains(machine))
                 .forEach(scene::isolate);
     }
 
