@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 
 /** Mappings at chosen addresses, which Java can't ask for. */
 final class AddressSpace {
@@ -43,12 +44,14 @@ final class AddressSpace {
         return start;
     }
 
-    /** Maps a file for reading, in the place of what is there. */
-    static void mapOver(long start, long bytes, Path file) throws IOException {
+    /** Maps a file for reading, in the place of what is there, if it is still wanted once it is open. */
+    static void mapOver(long start, long bytes, Path file, BooleanSupplier isWanted) throws IOException {
         try (Arena name = Arena.ofConfined()) {
             int descriptor = (int) require(Libc.call(OPEN, name.allocateFrom(file.toString()), READ_ONLY));
             try {
-                require(Libc.call(MMAP, start, bytes, READ, SHARED_AND_FIXED, descriptor, 0L));
+                if (isWanted.getAsBoolean()) {
+                    require(Libc.call(MMAP, start, bytes, READ, SHARED_AND_FIXED, descriptor, 0L));
+                }
             } finally {
                 Libc.call(CLOSE, descriptor);
             }

@@ -147,6 +147,11 @@ final class CopyMemory implements FileMemory {
         Advice.RANDOM.give(bytes);
     }
 
+    /** Says that another file may take the name of one that was admitted. */
+    void release(MemorySegment file) {
+        of(file).release();
+    }
+
     /** Unmaps a file, whether or not it was admitted. */
     void close(Arena arena) {
         MappedFile file = mapped.remove(arena.scope());

@@ -50,6 +50,11 @@ public final class FreeMemory {
         for (Group group : groups) {
             Names names = group.names();
             long limit = number(group.folder().resolve(names.limit()));
+            // Above this one the kernel kills nothing, but makes the group's threads sleep.
+            Path high = group.folder().resolve("memory.high");
+            if (Files.exists(high)) {
+                limit = Math.min(limit, number(high));
+            }
             if (limit < figure(host, "MemTotal:") << 10) {
                 List<String> stat = Files.readAllLines(group.folder().resolve("memory.stat"));
                 long cached = figure(stat, names.statPrefix() + "active_file ")

@@ -24,6 +24,7 @@ final class MappedFile {
     private int holders;
 
     private boolean isCopy;
+    private volatile boolean hasItsName = true;
 
     MappedFile(Path path, Arena arena, MemorySegment bytes, boolean cameLoaded, AtomicLong allHeldBytes) {
         this.path = path;
@@ -69,13 +70,18 @@ final class MappedFile {
         holders++;
     }
 
-    /** If the file can't be opened, it has been released or the disk has lost it, and the copy stays. */
+    /** If the file has been released, or the disk has lost it, the copy stays. */
     synchronized void letGo() throws IOException {
         if (--holders == 0 && isCopy) {
-            AddressSpace.mapOver(bytes.address(), bytes.byteSize(), path);
+            AddressSpace.mapOver(bytes.address(), bytes.byteSize(), path, () -> hasItsName);
             Advice.RANDOM.give(bytes);
-            setCopy(false);
+            setCopy(!hasItsName);
         }
+    }
+
+    /** From now on another file may take its name. */
+    void release() {
+        hasItsName = false;
     }
 
     synchronized void close() {

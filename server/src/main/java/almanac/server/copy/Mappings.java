@@ -128,6 +128,7 @@ final class Mappings {
     void release(Path path) {
         Mapping closing = requireNonNull(mapped.remove(path));
         large.remove(path);
+        memory.release(closing.bytes());
         memory.countMapped(-closing.bytes().byteSize());
         long now = System.nanoTime();
         long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes().byteSize() / BYTES_PER_PAUSE_MILLI);

@@ -43,7 +43,7 @@ final class RamDisk {
     static MemorySegment map(Path path, long bytes, Arena arena) throws IOException {
         long start = AddressSpace.reserve(bytes, 0, false);
         try {
-            AddressSpace.mapOver(start, bytes, path);
+            AddressSpace.mapOver(start, bytes, path, () -> true);
         } catch (IOException e) {
             AddressSpace.unmap(start, bytes);
             throw e;

@@ -244,6 +244,26 @@ class CopyFolderTest {
     }
 
     @Test
+    void releasedFileNeverShowsTheBytesOfTheNextWithItsName() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0);
+        MemorySegment first = copies.make("index", 0, output -> output.write(CONTENT, CONTENT.length))
+                .join();
+        copies.memory().hold(List.of(first)).join();
+        copies.release("index");
+        copies.make("index", 0, output -> output.write(new byte[CONTENT.length], CONTENT.length))
+                .join();
+
+        copies.memory().letGo(List.of(first));
+        copies.memory().load(List.of()).join();
+
+        try {
+            assertThat(first.mismatch(MemorySegment.ofArray(CONTENT))).isEqualTo(-1);
+        } catch (IllegalStateException unmapped) {
+            assertThat(first.scope().isAlive()).isFalse();
+        }
+    }
+
+    @Test
     void madeFileWhoseCheckLeavesOutItsNameIsNotTrusted() throws IOException {
         CRC32C crc = new CRC32C();
         crc.update(CONTENT);

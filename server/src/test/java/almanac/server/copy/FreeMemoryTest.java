@@ -37,6 +37,16 @@ class FreeMemoryTest {
     }
 
     @Test
+    void limitAboveWhichThreadsAreSlowedCountsToo() throws IOException {
+        write("proc/self/cgroup", "0::/\n");
+        write("sys/fs/cgroup/memory.max", "max\n");
+        write("sys/fs/cgroup/memory.high", "1000\n");
+        write("sys/fs/cgroup/memory.current", "900\n");
+        write("sys/fs/cgroup/memory.stat", "file_dirty 0\ninactive_file 0\nactive_file 0\n");
+        assertThat(new FreeMemory(root).read().bytes()).isEqualTo(100);
+    }
+
+    @Test
     void containerOfTheFirstVersionFindsItsGroupAtTheMount() throws IOException {
         write("proc/self/cgroup", "5:cpu:/\n4:memory:/docker/abc\n0::/\n");
         write("sys/fs/cgroup/memory/memory.limit_in_bytes", "1000\n");
