@@ -178,6 +178,9 @@ public final class Reads {
         history.chargeBase(name, charge);
         onRead.accept(name);
         RowCursor from = cursor == null ? null : RowCursor.parse(cursor);
+        if (from != null && version != null && version != from.version()) {
+            throw Page.badCursor();
+        }
         return atVersion(name, from == null ? version : Long.valueOf(from.version()), table -> {
             RowPages.Listed listed = RowPages.read(node, name, table, query, from, limit, charge);
             return new RowPage(table.version(), table.schema(), listed.rows(), listed.progress());

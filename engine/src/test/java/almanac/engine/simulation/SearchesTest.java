@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.ErrorCode;
 import almanac.engine.history.Reads;
 import almanac.engine.history.RowQuery;
 import java.util.ArrayList;
@@ -33,6 +34,23 @@ class SearchesTest {
                             .hasRowFiles())
                     .isTrue();
         });
+    }
+
+    @Test
+    void cursorOfAnotherVersionIsRefused() {
+        Scene.small(scene -> {
+            long first = scene.replace("", Scene.file(3, "old")).version();
+            long second = scene.replace("", Scene.file(3, "new")).version();
+            String cursor = page(scene, second, null).rows().next();
+
+            assertThat(page(scene, second, cursor).version()).isEqualTo(second);
+            Scene.assertRefused(ErrorCode.INVALID_REQUEST, () -> page(scene, first, cursor));
+        });
+    }
+
+    private static Reads.RowPage page(Scene scene, long version, String cursor) {
+        return scene.call(engine -> Readers.charged(
+                engine, charge -> engine.reads().rows(TABLE, version, RowQuery.ALL, cursor, 1, charge)));
     }
 
     private static void play(Scene scene) {
