@@ -56,11 +56,19 @@ public final class Budget {
         this.node = node;
         this.bytes = bytes;
         this.free = new AtomicLong(bytes);
-        this.heavyWork = new Lines(scheduler::monotonicMillis, _ -> TURNS_PER_TENANT, PATIENCE_MILLIS, this::refusal);
-        this.diskReads =
-                new Lines(scheduler::monotonicMillis, _ -> DISK_TURNS_PER_TENANT, PATIENCE_MILLIS, this::refusal);
+        this.heavyWork = lines(_ -> TURNS_PER_TENANT, PATIENCE_MILLIS);
+        this.diskReads = lines(_ -> DISK_TURNS_PER_TENANT, PATIENCE_MILLIS);
         // An edit has its room already, so all of the patience is for its turn.
-        this.edits = new Lines(scheduler::monotonicMillis, new EditWindow(), 2 * PATIENCE_MILLIS, this::refusal);
+        this.edits = lines(new EditWindow(), 2 * PATIENCE_MILLIS);
+    }
+
+    private Lines lines(Lines.Width width, long patienceMillis) {
+        return new Lines(
+                scheduler::monotonicMillis,
+                (millis, action) -> scheduler.timer(millis).thenRun(() -> scheduler.start("refuse late work", action)),
+                width,
+                patienceMillis,
+                this::refusal);
     }
 
     public long bytes() {

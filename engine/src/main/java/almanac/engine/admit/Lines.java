@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * Where charged work waits for its turn, each tenant's in a line of its own. Work starts while its tenant has less than
- * the {@link Width} under way, and is refused if its turn comes too late. Tasks only.
+ * the {@link Width} under way, and is refused once it has waited too long. Tasks only.
  */
 final class Lines {
     /** How much one tenant may have under way, in the unit of the work's weights. */
@@ -32,9 +32,15 @@ final class Lines {
         default void observe(long startMillis, long endMillis, LongSupplier busiest) {}
     }
 
+    interface Alarm {
+        /** Runs the action in a task, after so long. */
+        void set(long millis, Runnable action);
+    }
+
     private record Waiting(long weight, long sinceMillis, CompletableFuture<?> outcome, Runnable start) {}
 
     private final LongSupplier clockMillis;
+    private final Alarm alarm;
     private final Width width;
     private final long patienceMillis;
     private final Supplier<AlmanacException> refusal;
@@ -42,7 +48,8 @@ final class Lines {
     /** Of the tenants that have work under way. */
     private final Map<String, Line> lines = new HashMap<>();
 
-    Lines(LongSupplier clockMillis, Width width, long patienceMillis, Supplier<AlmanacException> refusal) {
+    Lines(LongSupplier clockMillis, Alarm alarm, Width width, long patienceMillis, Supplier<AlmanacException> refusal) {
+        this.alarm = alarm;
         this.clockMillis = clockMillis;
         this.width = width;
         this.patienceMillis = patienceMillis;
@@ -68,6 +75,7 @@ final class Lines {
         final Deque<Waiting> waiting = new ArrayDeque<>(0);
         long underWay;
         boolean advancing;
+        boolean hasAlarm;
 
         Line(String tenant) {
             this.tenant = tenant;
@@ -89,6 +97,13 @@ final class Lines {
             advancing = false;
             if (underWay == 0 && waiting.isEmpty()) {
                 lines.remove(tenant, this);
+            } else if (!waiting.isEmpty() && !hasAlarm) {
+                // The work that is under way may never end.
+                hasAlarm = true;
+                alarm.set(waiting.element().sinceMillis() + patienceMillis + 1 - nowMillis, () -> {
+                    hasAlarm = false;
+                    advance();
+                });
             }
         }
 

@@ -157,6 +157,10 @@ public final class Copies {
         return disk.waits();
     }
 
+    public boolean isDiskSound() {
+        return disk.isSound();
+    }
+
     public Tally tally() {
         return hot.tally();
     }

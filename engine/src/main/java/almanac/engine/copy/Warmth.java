@@ -2,6 +2,7 @@ package almanac.engine.copy;
 
 import almanac.engine.port.DiskWaits;
 import almanac.format.cells.Keys;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,12 @@ public final class Warmth {
 
     public boolean isCold(DiskWaits disk) {
         return disk.nanos() < coldUntilNanos;
+    }
+
+    /** A read that never ends would never count as slow. */
+    public void stayColdDuring(CompletableFuture<?> read, DiskWaits disk) {
+        coldUntilNanos = Long.MAX_VALUE / 2;
+        read.whenComplete((_, _) -> coldUntilNanos = disk.nanos() + DEBT_NANOS);
     }
 
     /** What a read of the copy gives for the keys, or null if the copy is cold. */

@@ -329,8 +329,9 @@ public final class Lookups {
             long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
             long headStartMillis = deadline.arrivalMillis() + OtherCopies.HEAD_START_MILLIS - node.nowMillis();
             long millis = holders.size() == 1 ? leftMillis : Math.clamp(headStartMillis, 0, leftMillis);
+            long diskMillis = holders.size() == 1 ? MAX_WAIT_MILLIS : ColdReads.BESIDE_OTHERS_MILLIS;
             try {
-                return own.lookup(lookup, millis, allowance);
+                return own.lookup(lookup, millis, diskMillis, allowance);
             } catch (AlmanacException e) {
                 boolean mayYetAnswer = millis < leftMillis;
                 if (e.code() != ErrorCode.UNAVAILABLE && !(e.code() == ErrorCode.VERSION_NOT_REACHED && mayYetAnswer)) {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,7 +86,8 @@ final class OtherCopies {
         }
         if (lacksRoom(reply) && known == null) {
             // It may be the columns that don't fit. Then the first of a batch fetches them, and the others are light.
-            Answer first = allowance.alone(() -> allowance.columnsOf(lookup.table()) == null ? heavy(inOrder) : null);
+            Answer first = allowance.alone(
+                    () -> allowance.columnsOf(lookup.table()) == null ? heavy(inOrder, endMillis) : null);
             if (first != null || allowance.columnsOf(lookup.table()) == null) {
                 return first;
             }
@@ -106,19 +106,22 @@ final class OtherCopies {
         if (reply.answer() != null) {
             return keep(reply);
         }
-        return allowance.alone(() -> heavy(inOrder));
+        return allowance.alone(() -> heavy(inOrder, endMillis));
     }
 
     private boolean lacksRoom(Relayed.@Nullable Reply reply) {
         return reply != null && reply.answer() == null && lookup.keys().count() <= Limits.LIGHT_KEYS;
     }
 
-    private @Nullable Answer heavy(List<String> holders) {
-        return holders.stream()
-                .map(this::heavy)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+    /** The first may have waited long for its turn, so a second is asked even after the end. */
+    private @Nullable Answer heavy(List<String> holders, long endMillis) {
+        for (int asked = 0; asked < holders.size() && (asked < 2 || node.nowMillis() < endMillis); asked++) {
+            Answer answer = heavy(holders.get(asked));
+            if (answer != null) {
+                return answer;
+            }
+        }
+        return null;
     }
 
     /** The second try, which may have waited long for its turn. */

@@ -46,6 +46,9 @@ final class OtherShards {
 
     private static final long HEAVY_CALL_MILLIS = 10_000;
 
+    /** How often a heavy call looks whether its holder is still alive. */
+    private static final long LOOK_MILLIS = 100;
+
     private static final List<Boolean> FIRST_THEN_OTHERS = List.of(true, false);
 
     private final Node node;
@@ -146,11 +149,24 @@ final class OtherShards {
         long millis = !node.members().isLive(holder)
                 ? OtherCopies.HEAD_START_MILLIS
                 : call.isLight() ? CALL_MILLIS : HEAVY_CALL_MILLIS;
-        return node.calls()
-                .sendAtOnce(holder, call.encode(), call.isLight(), millis)
-                .thenApply(ShardCall::rowsIn)
+        CompletableFuture<byte[]> reply = node.calls().sendAtOnce(holder, call.encode(), call.isLight(), millis);
+        if (millis == HEAVY_CALL_MILLIS) {
+            giveUpOnceDown(holder, reply);
+        }
+        return reply.thenApply(ShardCall::rowsIn)
                 .whenComplete(
                         (_, failure) -> noteDelay(holder, call, startMillis, failure == null ? 0 : FAILED_MILLIS));
+    }
+
+    private void giveUpOnceDown(String holder, CompletableFuture<?> reply) {
+        if (!node.members().isLive(holder)) {
+            reply.completeExceptionally(
+                    ErrorCode.UNAVAILABLE.because("Node " + holder + " doesn't answer. Try again."));
+        } else if (!reply.isDone()) {
+            CompletableFuture<Void> timer = node.scheduler().timer(LOOK_MILLIS);
+            reply.whenComplete((_, _) -> timer.complete(null));
+            timer.thenRun(() -> giveUpOnceDown(holder, reply));
+        }
     }
 
     /** A heavy call's time says little of the holder. */

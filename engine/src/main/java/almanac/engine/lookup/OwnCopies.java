@@ -37,12 +37,14 @@ final class OwnCopies {
     private final Parcels parcels;
     private final OtherShards shards;
     private final DiskWaits disk;
+    private final ColdReads reads;
 
     OwnCopies(Node node, Copies copies, Budget budget) {
         this.node = node;
         this.copies = copies;
         this.budget = budget;
         this.disk = copies.diskWaits();
+        this.reads = new ColdReads(node, copies, budget);
         this.shards = new OtherShards(node);
         this.parcels = new Parcels(node.scheduler());
     }
@@ -130,10 +132,16 @@ final class OwnCopies {
         return copies.isOnDisk(copy) || copy.warmth.isCold(disk);
     }
 
-    /** Waits for the version as needed. */
-    Answer lookup(Lookups.Lookup lookup, long waitMillis, Allowance allowance) {
+    /** Waits up to {@code waitMillis} for the version, and then up to {@code diskMillis} for a light read. */
+    Answer lookup(Lookups.Lookup lookup, long waitMillis, long diskMillis, Allowance allowance) {
         Answer light = awaitLight(
-                lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, Limits.LIGHT_BYTES, allowance.charge);
+                lookup.table(),
+                lookup.keys(),
+                lookup.minVersion(),
+                waitMillis,
+                diskMillis,
+                Limits.LIGHT_BYTES,
+                allowance.charge);
         if (light != null) {
             return allowance.keep(lookup.table(), light, allowance.charge::add);
         }
@@ -157,7 +165,13 @@ final class OwnCopies {
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
                 Answer light = awaitLight(
-                        lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes(), charge);
+                        lookup.table(),
+                        lookup.keys(),
+                        lookup.minVersion(),
+                        waitMillis,
+                        Lookups.MAX_WAIT_MILLIS,
+                        lookup.mostBytes(),
+                        charge);
                 refuseFormerTenant(lookup);
                 light = light == null ? null : KnownColumns.without(lookup.knownColumns(), light);
                 // The columns' names travel with the rows, and need room too.
@@ -230,7 +244,13 @@ final class OwnCopies {
     }
 
     private @Nullable Answer awaitLight(
-            TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes, Charge charge) {
+            TableName table,
+            Keys keys,
+            long minVersion,
+            long waitMillis,
+            long diskMillis,
+            int mostBytes,
+            Charge charge) {
         Copy copy = copies.await(table, minVersion, waitMillis);
         if (copy == null) {
             throw noCopy(table);
@@ -239,7 +259,7 @@ final class OwnCopies {
             var _ = viewAt(copy, minVersion);
             return null;
         }
-        Begun begun = begin(copy, minVersion, keys, mostBytes);
+        Begun begun = begin(copy, minVersion, keys, mostBytes, diskMillis);
         Rows rows = begun == null ? null : finish(table, begun.view(), begun.found(), mostBytes, charge);
         return rows == null ? null : answer(copy, requireNonNull(begun).view(), begun.stale(), rows);
     }
@@ -248,15 +268,16 @@ final class OwnCopies {
     private record Begun(TableView view, boolean stale, Found found) {}
 
     /** The disk's turn ends before other nodes are waited for, since they may be waiting for that of this node. */
-    private @Nullable Begun begin(Copy copy, long minVersion, Keys keys, int mostBytes) {
+    private @Nullable Begun begin(Copy copy, long minVersion, Keys keys, int mostBytes, long diskMillis) {
         boolean stale = copies.isStale(copy);
         TableView view = viewAt(copy, minVersion);
         Found found = ifAtHand(copy, view, keys, (from, some) -> Found.in(from, some, mostBytes));
         if (found != null || !isCold(copy)) {
             return found == null ? null : new Begun(view, stale, found);
         }
-        return budget.inDiskTurn(
-                copy.name.tenant(),
+        return reads.inTurn(
+                copy,
+                diskMillis,
                 () -> read(
                         copy.name,
                         minVersion,
@@ -283,8 +304,8 @@ final class OwnCopies {
                     boolean isCold = isCold(copy);
                     SlicedLookup sliced = new SlicedLookup(
                             node.scheduler(),
-                            (some, most) ->
-                                    finish(table, view, inBulk(isCold, () -> Found.in(view, some, most)), most, charge),
+                            (some, most) -> finish(
+                                    table, view, inBulk(copy, isCold, () -> Found.in(view, some, most)), most, charge),
                             keys,
                             Math.min(node.sizes().sliceBytes(), isCold ? Limits.LIGHT_BYTES : Integer.MAX_VALUE));
                     return admit.test(sliced.measure()) ? answer(copy, view, stale, sliced.copy()) : null;
@@ -292,8 +313,8 @@ final class OwnCopies {
     }
 
     /** The threads that compute are so few that one tenant's waits for the disk would take them all. The disk's are many, and so get smaller slices. */
-    private Found inBulk(boolean isCold, Supplier<Found> read) {
-        return isCold ? node.await(disk.readElsewhere(true, read)) : node.compute(read);
+    private Found inBulk(Copy copy, boolean isCold, Supplier<Found> read) {
+        return isCold ? reads.inBulk(copy, read) : node.compute(read);
     }
 
     /** The rows that a whole view has for some keys, unless they hold too many bytes, or else what another has of them. */

@@ -162,7 +162,12 @@ class EditWindowTest {
     }
 
     private Consumer<Edit> inLines(Lines.Width width, Consumer<Edit> start) {
-        Lines lines = new Lines(this::nowMillis, width, 2000, () -> Budget.tooMany("Send less."));
+        Lines lines = new Lines(
+                this::nowMillis,
+                (millis, action) -> after(1000 * millis, action),
+                width,
+                2000,
+                () -> Budget.tooMany("Send less."));
         return edit -> lines.enter(edit.tenant(), 1000, edit.outcome(), () -> start.accept(edit));
     }
 

@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ColdCopiesTest {
     private static final Keys KEYS =
@@ -40,7 +41,6 @@ class ColdCopiesTest {
     }
 
     @Test
-    @KnownBug("overload-queues-without-end")
     void lookupsThatQueueForADiskAreAnsweredOrRefusedInTime() {
         Scene.large(scene -> {
             Machine node = loaded(scene);
@@ -58,6 +58,31 @@ class ColdCopiesTest {
             assertThat(replies.stream().filter(reply -> !reply.isDone()).count())
                     .as("lookups that still wait")
                     .isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 100", "2000, 3"})
+    void otherCopiesAnswerForOneWhoseDiskHangs(int keys, int lookups) {
+        Scene.large(scene -> {
+            Machine node = loaded(scene);
+            node.disk.slow = true;
+            node.disk.evicted = true;
+            assertThat(onLoop(node)).as("the read that shows it").isNotNull();
+            node.disk.hang();
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(ShardLookupsTest.keys(0, keys)), 1, 2000);
+
+            for (int count : List.of(1, lookups)) {
+                List<CompletableFuture<Answer>> replies = IntStream.range(0, count)
+                        .mapToObj(_ -> node.serve(engine -> Readers.lookUp(engine, lookup)))
+                        .toList();
+                scene.outside.sleep(Lookups.MAX_WAIT_MILLIS);
+
+                assertThat(replies)
+                        .allSatisfy(reply -> assertThat(reply)
+                                .isCompletedWithValueMatching(
+                                        answer -> !answer.copy().equals(node.id)));
+            }
         });
     }
 

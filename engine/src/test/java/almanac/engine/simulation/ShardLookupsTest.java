@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,30 @@ class ShardLookupsTest {
 
             long version = scene.put(inLost, "a=put");
             assertThat(valuesOf(lookup(scene, other, version, List.of(inLost)))).containsExactly("put");
+        });
+    }
+
+    @Test
+    void heavyLookupEndsOnceTheHoldersOfAShardAreSeenToBeSilent() {
+        Scene.nightly(scene -> {
+            load(scene, 2);
+            Machine asker = scene.cluster.machine("serve-1");
+            AtomicInteger calls = new AtomicInteger();
+            AtomicInteger lastCall = new AtomicInteger();
+            scene.network.watch(message -> {
+                if (message.what().equals(SHARD_CALL) && calls.incrementAndGet() == lastCall.get()) {
+                    List.of("serve-2", "serve-3")
+                            .forEach(id -> scene.cluster.machine(id).life.pause(30_000));
+                }
+            });
+            lookup(scene, asker, 0, keys(0, 1500));
+            // The slices are so small here that only the later calls, which copy the rows, are heavy ones.
+            lastCall.set(2 * calls.get() - 1);
+            long startMillis = scene.outside.monotonicMillis();
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookup(scene, asker, 0, keys(0, 1500)));
+
+            assertThat(scene.outside.monotonicMillis() - startMillis).isLessThan(Lookups.MAX_WAIT_MILLIS + 100);
         });
     }
 
