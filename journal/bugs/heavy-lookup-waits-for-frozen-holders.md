@@ -17,7 +17,7 @@ A heavy call for rows had 10 s, and went on although the pings had found its hol
 
 ## Fix
 
-The call ends once its holder counts as down, which takes up to 1.7 s. After 2 s, no copy but the first two is asked.
+The call ends once its holder counts as down, which takes up to 1.7 s. After 2 s no further copy is asked, and the last may take 250 ms more for each silent holder.
 
 ## Cost
 

@@ -113,9 +113,10 @@ final class OtherCopies {
         return reply != null && reply.answer() == null && lookup.keys().count() <= Limits.LIGHT_KEYS;
     }
 
-    /** The first may have waited long for its turn, so a second is asked even after the end. */
+    /** A lookup whose time went on waiting for its turn gets as much again. */
     private @Nullable Answer heavy(List<String> holders, long endMillis) {
-        for (int asked = 0; asked < holders.size() && (asked < 2 || node.nowMillis() < endMillis); asked++) {
+        long lastMillis = node.nowMillis() < endMillis ? endMillis : node.nowMillis() + Lookups.MAX_WAIT_MILLIS;
+        for (int asked = 0; asked < holders.size() && (asked == 0 || node.nowMillis() < lastMillis); asked++) {
             Answer answer = heavy(holders.get(asked));
             if (answer != null) {
                 return answer;
