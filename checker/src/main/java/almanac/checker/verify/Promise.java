@@ -45,6 +45,15 @@ public enum Promise {
         this.text = text;
     }
 
+    /** Whether a check of it holds even if the model lacks some writes. */
+    boolean needsNoModel() {
+        return switch (this) {
+            case ONE_OUTCOME, KEY_REUSE, FORWARD, NODE_FORWARD, TOKENS, HONEST_LABELS, NO_VERSION_TWICE, REVOKED ->
+                true;
+            default -> false;
+        };
+    }
+
     Finding.Kind whenBroken() {
         return switch (this) {
             case CLEAR_ERRORS,

@@ -206,10 +206,7 @@ final class Reads {
     private void checkEnd(String table, List<Call> finals) {
         boolean exported = finals.stream().anyMatch(read -> read.request() instanceof Scan && read.status() == 200);
         if (!exported) {
-            report.couldNotCheck(
-                    Promise.SAVED,
-                    "Table " + table
-                            + " was not exported at the end. If the record was cut off, it also lacks the writes in flight, which its last reads may show.");
+            report.couldNotCheck(Promise.SAVED, "Table " + table + " was not exported at the end");
         }
         long latest = history.known.at(Long.MAX_VALUE);
         finals.stream()

@@ -30,6 +30,15 @@ public final class Report {
         findings.add(new Finding(Finding.Kind.UNCHECKED, promise, reason));
     }
 
+    /** For the findings after the first {@code count}, whose model may lack writes. */
+    void doubtAfter(int count) {
+        findings.subList(count, findings.size())
+                .replaceAll(finding -> finding.kind() == Finding.Kind.WRONG
+                                && !finding.promise().needsNoModel()
+                        ? new Finding(Finding.Kind.DOUBTFUL, finding.promise(), finding.evidence())
+                        : finding);
+    }
+
     void saw(String what) {
         seen.merge(what, 1L, Long::sum);
     }

@@ -5,12 +5,14 @@ import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Fault;
 import almanac.checker.record.Entry.Recovered;
 import almanac.checker.record.Entry.Recovery;
+import almanac.checker.record.Request.Intent;
 import almanac.checker.verify.Backup.Start;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,6 +78,7 @@ public final class Verifier {
                 .collect(Collectors.groupingBy(Call::table, TreeMap::new, Collectors.toList()))
                 .forEach((name, own) -> {
                     List<Write> writes = writes(own);
+                    int earlierFindings = report.findings().size();
                     Table lost = tables.remove(name);
                     Optional<Start> start = backup == null
                             ? Optional.of(new Start(new Model(), 0, writes, List.of()))
@@ -89,6 +92,9 @@ public final class Verifier {
                     start.ifPresentOrElse(
                             found -> tables.put(name, verifyTable(name, own, found)),
                             () -> report.remark("Table " + name + " could not be checked after " + origin + "."));
+                    if (mayLackWrites(own, writes)) {
+                        report.doubtAfter(earlierFindings);
+                    }
                 });
         new NodeVersions(faults).check(calls, report);
         if (backup != null) {
@@ -129,6 +135,15 @@ public final class Verifier {
                 history,
                 Stream.concat(start.kept().stream(), start.writes().stream())
                         .collect(Collectors.toMap(Write::name, write -> write)));
+    }
+
+    /** An attempt is recorded when it ends. All have ended once the final reads begin. */
+    private static boolean mayLackWrites(List<Call> calls, List<Write> writes) {
+        Set<String> ended = writes.stream().map(Write::name).collect(Collectors.toSet());
+        return calls.stream().noneMatch(call -> call.step() == Entry.Step.FINAL)
+                || calls.stream()
+                        .filter(call -> !call.key().isEmpty() && Write.intent(call) != Intent.GIVE_UP)
+                        .anyMatch(call -> !ended.contains(Write.name(call)));
     }
 
     private static <T> List<T> only(Class<T> type, List<? extends Entry> record) {

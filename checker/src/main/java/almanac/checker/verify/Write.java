@@ -80,6 +80,14 @@ record Write(
         };
     }
 
+    static String name(Call attempt) {
+        return attempt.table() + "/" + attempt.key();
+    }
+
+    static Intent intent(Call attempt) {
+        return attempt.request() instanceof Request.Upload upload ? upload.intent() : Intent.COMMIT;
+    }
+
     /** Checks that the calls agree, and gives their outcome unless they have none that could touch the table. */
     static Optional<Write> of(List<Call> unordered, Report report) {
         List<Call> calls = unordered.stream()
@@ -87,7 +95,7 @@ record Write(
                 .toList();
         Call first =
                 calls.stream().min(Comparator.comparingLong(Call::startMicros)).orElseThrow();
-        String name = first.table() + "/" + first.key();
+        String name = name(first);
         long goAheadMicros = first.reply().path("go_ahead_micros").asLong(Long.MAX_VALUE);
         Call opened = null;
         Write write = null;
@@ -129,7 +137,7 @@ record Write(
             long base = opened.reply().path("base").asLong();
             report.check(Promise.ONE_OUTCOME, outcome.base() == base, () -> "Opened at base " + base + ": " + outcome);
         }
-        Intent intent = first.request() instanceof Request.Upload upload ? upload.intent() : Intent.COMMIT;
+        Intent intent = intent(first);
         if (intent != Intent.GIVE_UP) {
             boolean accepted = calls.stream().anyMatch(call -> call.status() == 202);
             report.check(

@@ -40,12 +40,28 @@ class VerifierTest extends DoctoredRecord {
         for (int i = 0; i < 38; i++) {
             lookup(0, 2, "wrong-" + i);
         }
+        beginFinalReads();
         assertThat(Verifier.verify(record).findings())
                 .filteredOn(finding -> finding.kind() == Finding.Kind.WRONG)
                 .hasSize(38)
                 .last()
                 .asString()
                 .contains("wrong-37");
+    }
+
+    @Test
+    void aRowThatAnOpenWriteMayExplainIsDoubtfulButGoingBackIsStillWrong() {
+        call("second", Step.WRITE, put("y"), 0, "{}");
+        call("third", Step.WRITE, put("z"), 200, "{'version':3}");
+        lookup(0, 3, "y");
+        lookup(0, 2, "x");
+        beginFinalReads();
+        assertThat(Verifier.verify(record).toString())
+                .contains("BROKEN: WRONG [FORWARD, NODE_FORWARD], DOUBTFUL [EXACT_LOOKUPS], UNANSWERED [WRITES_END]");
+    }
+
+    private void beginFinalReads() {
+        call("", Step.FINAL, new Request.Scan(null, false), 0, "{}");
     }
 
     @Test
