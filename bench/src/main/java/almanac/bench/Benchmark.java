@@ -55,6 +55,7 @@ abstract class Benchmark implements Callable<Integer> {
         try (Testbed testbed = new Testbed(cluster);
                 EventLoops loops = new EventLoops()) {
             carryOut(shape, testbed, loops, findings, report);
+            findings.end();
             if (!findings.isEmpty()) {
                 testbed.keepLogs(kept.path(), spec.commandLine().getErr());
             }

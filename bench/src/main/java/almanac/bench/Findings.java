@@ -32,6 +32,7 @@ final class Findings {
     private final Map<String, LongAdder> errors = new ConcurrentHashMap<>();
     private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> found = new EnumMap<>(Kind.class);
+    private boolean hasEnded;
 
     /** @param keeper gets each finding at once, after its kind */
     Findings(Consumer<String> keeper) {
@@ -60,6 +61,9 @@ final class Findings {
     }
 
     synchronized void add(Kind kind, Supplier<String> description) {
+        if (kind == Kind.UNANSWERED && hasEnded) {
+            return;
+        }
         long count = found.merge(kind, 1L, Long::sum);
         if (count <= MOST_KEPT) {
             String text = description.get();
@@ -68,6 +72,11 @@ final class Findings {
             }
             keeper.accept(kind + " " + text);
         }
+    }
+
+    /** Requests that fail from now on were cut off by the run itself. */
+    synchronized void end() {
+        hasEnded = true;
     }
 
     synchronized long count(Kind kind) {

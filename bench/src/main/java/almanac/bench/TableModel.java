@@ -152,10 +152,18 @@ final class TableModel {
     /** A patch of a row that {@link #seemsPresent} may find none, but only if an upload has just removed it. */
     synchronized void editRefused(int key, boolean rowNotFound) {
         KeyHistory history = requireNonNull(edited.get(key));
-        if (rowNotFound && uploadOpenedAt == NO_UPLOAD && rowAt(key, history.newest, latest) >= 0) {
+        if (rowNotFound && uploadOpenedAt == NO_UPLOAD && wasPresentThroughout(history)) {
             violation("a patch found no row %d at version %d".formatted(dataset.sku(key), latest));
         }
         history.inFlightAfter = KeyHistory.NONE_IN_FLIGHT;
+    }
+
+    /** A late refusal may be heard after one file has removed the row and the next has brought it back. */
+    private boolean wasPresentThroughout(KeyHistory history) {
+        return rowAt(history.key, history.newest, latest) >= 0
+                && Arrays.stream(uploads)
+                        .filter(upload -> upload.version() > history.inFlightAfter)
+                        .allMatch(upload -> rowAt(history.key, history.newest, upload.version()) >= 0);
     }
 
     /** The key's edit in flight will get no outcome. So its row is unknown from then on, and it is not edited again. */

@@ -113,6 +113,21 @@ class CheckerTest {
     }
 
     @Test
+    void aPatchMayFindNoRowBetweenTwoUploadsThatBothOvertakeItsReply() {
+        int onlyInTheFirstFile = 0;
+        table.editSent(onlyInTheFirstFile);
+        table.editSent(KEY);
+        for (int version = 2; version <= 3; version++) {
+            table.uploadOpened();
+            table.uploadCommitted(version - 1, version);
+        }
+        table.editRefused(onlyInTheFirstFile, true);
+        assertThat(kept).isEmpty();
+        table.editRefused(KEY, true);
+        assertThat(kept).hasSize(1);
+    }
+
+    @Test
     void everyWrongAnswerIsKeptHoweverManyRequestsWentUnansweredBefore() {
         put(EDITED, 2);
         for (int i = 0; i < 50; i++) {
