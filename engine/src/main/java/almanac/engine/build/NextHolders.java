@@ -8,6 +8,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.copy.Capacity;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.tenant.Crowding;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses how many shards a table's next file has, and who holds them. The choice goes into the table's placement before any
@@ -25,6 +28,11 @@ import java.util.function.UnaryOperator;
  */
 public record NextHolders(Node node, TableName table) {
     private static final int ATTEMPTS = 5;
+
+    /** For a serving node that is silent, and may have room. All count as down while they lack the pointer service. */
+    private static final long SILENT_MILLIS = 30_000;
+
+    private static final long PAUSE_MILLIS = 1000;
 
     /** The number of shards for a file of which a whole copy takes about so many bytes. They have holders when it returns. */
     public int choose(long bytes) {
@@ -82,9 +90,36 @@ public record NextHolders(Node node, TableName table) {
      * @throws almanac.engine.core.AlmanacException {@code STORAGE_FULL} if a shard fits on no node
      */
     public boolean replace(Set<String> full, int count, long bytes) {
-        Map<String, Capacity> capacities = capacities();
+        long endMillis = node.nowMillis() + SILENT_MILLIS;
+        while (true) {
+            List<String> silent = node.members().with(Role.SERVE).stream()
+                    .filter(id -> !node.members().isLive(id))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            silent.addAll(takers());
+            Map<String, Capacity> capacities = capacities();
+            silent.removeAll(capacities.keySet());
+            Sharding was = node.placement(table).sharding(count);
+            Sharding moved = besideFull(was, full, bytes, capacities);
+            if (moved != null) {
+                change(now -> !moved.equals(was) && now.sharding(count).equals(was) ? now.with(moved) : now);
+                return !node.placement(table).sharding(count).equals(was);
+            }
+            if (full.containsAll(silent) || node.nowMillis() >= endMillis) {
+                throw ErrorCode.STORAGE_FULL.because(
+                        "The serving nodes have no room for this file, of which a copy takes "
+                                + Math.ceilDiv(bytes, 1 << 20)
+                                + " MiB beside the table's present one. Nothing was saved. Drop tables, or add space or serving nodes."
+                                + (silent.isEmpty() ? "" : " These don't answer: " + String.join(", ", silent) + "."));
+            }
+            node.scheduler().sleep(PAUSE_MILLIS);
+        }
+    }
+
+    /** Null if a shard fits on no node that answers. */
+    private @Nullable Sharding besideFull(
+            Sharding was, Set<String> full, long bytes, Map<String, Capacity> capacities) {
         Placement placement = node.placement(table);
-        Sharding was = placement.sharding(count);
+        int count = was.count();
         Sharding next = was;
         long shardBytes = Math.max(1, bytes / count);
         Map<String, Long> free = new HashMap<>();
@@ -115,16 +150,11 @@ public record NextHolders(Node node, TableName table) {
                 sound.add(taker);
             }
             if (sound.isEmpty()) {
-                throw ErrorCode.STORAGE_FULL.because(
-                        "The serving nodes have no room for this file, of which a copy takes "
-                                + Math.ceilDiv(bytes, 1 << 20)
-                                + " MiB beside the table's present one. Nothing was saved. Drop tables, or add space or serving nodes.");
+                return null;
             }
             next = next.with(shard, holders);
         }
-        Sharding moved = next;
-        change(now -> !moved.equals(was) && now.sharding(count).equals(was) ? now.with(moved) : now);
-        return !node.placement(table).sharding(count).equals(was);
+        return next;
     }
 
     private long inZoneOf(String id, List<String> nodes) {

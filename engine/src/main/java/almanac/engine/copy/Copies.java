@@ -325,7 +325,7 @@ public final class Copies {
 
     private Capacity capacity() {
         Stream<TableName> unloaded = follower.behind().stream()
-                .filter(copy -> copy.outgrewDisk() || (copy.setback != null && !disk.isSound()))
+                .filter(copy -> copy.outgrewDisk() || ((copy.setback != null || isStale(copy)) && !disk.isSound()))
                 .map(copy -> copy.name);
         return new Capacity(
                 disk.isSound() ? disk.usableBytes() : 0,

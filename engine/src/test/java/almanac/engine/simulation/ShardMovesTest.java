@@ -45,6 +45,47 @@ class ShardMovesTest {
     }
 
     @Test
+    void anUploadIsNotRefusedForRoomWhileTheNodesThatHaveItLackThePointerService() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 1, 1);
+            long version = scene.replace("", file(500, "first")).version();
+            scene.outside.sleep(12_000);
+            Machine full = scene.cluster.machine(sharding(scene).holders().getFirst());
+            leaveRoom(full, 500);
+            List<Machine> others = scene.cluster.with(Role.SERVE).stream()
+                    .filter(machine -> !machine.equals(full))
+                    .toList();
+            others.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+            scene.outside.sleep(6000);
+            scene.outside.start("mend", () -> {
+                scene.outside.sleep(10_000);
+                others.forEach(machine -> scene.network.mend(machine.id, Network.POINTER));
+            });
+
+            assertThat(scene.replace("", file(3000, "second")).version()).isEqualTo(version + 1);
+            assertThat(valuesOf(lookup(scene, scene.front, version + 1, keys(0, 200))))
+                    .containsOnly("second");
+        });
+    }
+
+    @Test
+    void aCopyThatCannotFollowOnAHungDiskIsMadeElsewhere() {
+        Scene.nightly(scene -> {
+            createInShards(scene, 1, 1);
+            scene.replace("", file(500, "first"));
+            scene.outside.sleep(12_000);
+            Machine hung = scene.cluster.machine(sharding(scene).holders().getFirst());
+            hung.disk.hang();
+
+            long version = scene.replace("", file(3000, "second")).version();
+            scene.outside.sleep(60_000);
+
+            assertThat(valuesOf(lookup(scene, scene.front, version, keys(0, 200))))
+                    .containsOnly("second");
+        });
+    }
+
+    @Test
     void anUploadThatFitsOnlyOnAnotherNodeIsStagedThereAndTheTableMoves() {
         Scene.nightly(scene -> {
             createInShards(scene, 1, 1);
