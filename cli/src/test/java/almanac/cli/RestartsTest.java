@@ -56,7 +56,7 @@ class RestartsTest {
                 cluster.launch("node-3");
                 Installation.await("it has compared itself with the peer that runs", () -> waitsOnlyForTheLost(admin));
                 admin.table("acme/t").put("d", Map.of("v", "four"));
-                assertThat(waitsOnlyForTheLost(admin)).isTrue();
+                assertStillWaitsForTheLost(admin);
             }
         } finally {
             cluster.killAll();
@@ -95,7 +95,7 @@ class RestartsTest {
             cluster.launch("node-3");
             Installation.await("it has compared itself with the peer that runs", () -> waitsOnlyForTheLost(admin));
             admin.table("acme/t").put("c", Map.of("v", "three"));
-            assertThat(waitsOnlyForTheLost(admin)).isTrue();
+            assertStillWaitsForTheLost(admin);
         } finally {
             cluster.killAll();
         }
@@ -105,13 +105,25 @@ class RestartsTest {
         return proofs.read("store").orElseThrow().getLong(3 * Long.BYTES) != 0;
     }
 
+    /** An old folder is enrolled as a lost disk is, and then compares itself with the running peer once more. */
+    private static void assertStillWaitsForTheLost(Almanac admin) throws Exception {
+        Installation.await("it waits for no other", () -> {
+            List<String> peers = waitingFor(admin);
+            assertThat(peers).contains("node-4");
+            return peers.size() == 1;
+        });
+    }
+
     private static boolean waitsOnlyForTheLost(Almanac admin) {
+        return waitingFor(admin).equals(List.of("node-4"));
+    }
+
+    private static List<String> waitingFor(Almanac admin) {
         return admin.status()
                 .at("/nodes/2/store/waiting_for")
                 .valueStream()
                 .map(JsonTree::asString)
-                .toList()
-                .equals(List.of("node-4"));
+                .toList();
     }
 
     private static void copy(Path from, Path to) throws Exception {
