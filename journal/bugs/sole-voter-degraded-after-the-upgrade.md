@@ -1,7 +1,7 @@
 # A cluster that never had more than one voter can be degraded after the upgrade
 
 Names: r1-vcore-2, sole-voter-degraded-after-the-upgrade
-State: open. No fix has been tried
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,12 @@ An earlier release's record doesn't say whether the map ever had three replicas,
 
 ## Fix
 
-None yet. Leaving the reason out under `pointer_voters=1` would call a cluster `ok` that did have three.
+One voter is no reason for `degraded` under `pointer_voters=1`, which asks for just that. And a retired id that is named after another role, such as `serve-9`, no longer counts as a voter's or a store node's.
+
+## Cost
+
+A cluster that had three voters and is then set to one is `ok`, as a new cluster with that setting is.
 
 ## Test
 
-`RemovalsTest.removalOfAServingNodeByAnEarlierReleaseSaysNothingOfTheVoters`, expected to fail.
+`RemovalsTest.removalOfAServingNodeByAnEarlierReleaseSaysNothingOfTheVoters`, which was the expected failure, and `soleVoterThatIsAskedForIsWellWhateverAnEarlierReleaseRemoved`.

@@ -37,10 +37,10 @@ public record Membership(
         for (Role role : List.of(Role.POINTER, Role.STORE)) {
             int holders = role == Role.POINTER ? voters.size() : stores.list().size();
             long members = nodes.stream().filter(node -> node.has(role)).count();
-            // An older record doesn't say which roles its removed nodes had.
+            long removed = retired.stream().filter(id -> mayHaveHad(role, id)).count();
             boolean wasBefore = replicated != null
                     ? replicated.contains(role)
-                    : members > 1 && members + retired.size() >= FEWEST && (holders > 1 || !retired.isEmpty());
+                    : members > 1 && members + removed >= FEWEST && (holders > 1 || removed > 0);
             if (wasBefore || holders >= FEWEST) {
                 roles.add(role);
             }
@@ -50,6 +50,11 @@ public record Membership(
 
     public Membership(long epoch, List<Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {
         this(epoch, nodes, voters, stores, retired, List.of());
+    }
+
+    /** An older record has only the ids of its removed nodes. A node with a single role is named after it. */
+    private static boolean mayHaveHad(Role role, String id) {
+        return Stream.of(Role.values()).noneMatch(other -> other != role && id.matches(other.label() + "-\\d+"));
     }
 
     public enum State {

@@ -68,10 +68,10 @@ record VoterPlan(Membership membership, List<String> voters, String leader, Surv
     }
 
     private Stream<Wait> soleVoter() {
-        return voters.size() == 1 && membership.hasReplicated(Role.POINTER)
+        return voters.size() == 1 && needsTwo()
                 ? Stream.of(new Wait(
                         Wait.SPARES,
-                        "Only %s votes, so the loss of its disk would lose saved writes. Start or add other pointer nodes, and let them vote."
+                        "Only %s votes, so the loss of its disk would lose saved writes. Start or add other pointer nodes."
                                 .formatted(voters.getFirst()),
                         true))
                 : Stream.of();

@@ -107,7 +107,6 @@ class RemovalsTest {
             long epoch, List<Membership.Entry> nodes, List<String> voters, StoreEpoch stores, List<String> retired) {}
 
     @Test
-    @KnownBug("sole-voter-degraded-after-the-upgrade")
     void removalOfAServingNodeByAnEarlierReleaseSaysNothingOfTheVoters() {
         play((_, fleet) -> {
             Membership now = fleet.membership().without("pointer-3");
@@ -121,18 +120,33 @@ class RemovalsTest {
     }
 
     @Test
+    void soleVoterThatIsAskedForIsWellWhateverAnEarlierReleaseRemoved() {
+        Scene.largeForADay(scene -> {
+            Fleet fleet = new Fleet(
+                    scene, new Policy(1, Fleet.REPLACE_AFTER_MILLIS), List.of("pointer-1", "pointer-2", "store-1"));
+            Membership now = fleet.membership();
+            upgradeFrom(
+                    new Earlier(now.epoch() + 1, now.nodes(), fleet.voters, now.stores(), List.of("node-9")), scene);
+            scene.outside.sleep(10_000);
+
+            assertThat(waits(fleet)).isEmpty();
+        });
+    }
+
+    private static void upgradeFrom(Earlier stored, Scene scene) {
+        Membership left = Membership.FAMILY.decoder().apply(Cbor.encode(stored));
+        scene.call(engine -> engine.node()
+                .catalog()
+                .swap(new Transaction().replace(engine.node().catalog().read(Membership.FAMILY, ""), left)));
+    }
+
+    @Test
     void soleVoterThatAnEarlierReleaseLeftGetsItsSpareBack() {
         play((scene, fleet) -> {
             fleet.crash("pointer-3");
             Membership now = fleet.membership().without("pointer-3");
             fleet.voters = List.of("pointer-1");
-            Membership left = Membership.FAMILY
-                    .decoder()
-                    .apply(Cbor.encode(
-                            new Earlier(now.epoch(), now.nodes(), fleet.voters, now.stores(), now.retired())));
-            scene.call(engine -> engine.node()
-                    .catalog()
-                    .swap(new Transaction().replace(engine.node().catalog().read(Membership.FAMILY, ""), left)));
+            upgradeFrom(new Earlier(now.epoch(), now.nodes(), fleet.voters, now.stores(), now.retired()), scene);
 
             fleet.await("both vote", () -> fleet.voters.size() == 2);
         });
