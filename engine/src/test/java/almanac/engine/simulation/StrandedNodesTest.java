@@ -395,6 +395,10 @@ class StrandedNodesTest {
             scene.outside.sleep(4000);
             RevocationsTest.revoke(scene, token);
             leaveOnly(scene, lender);
+            // Otherwise the lender's own polls would bring the news.
+            Network.Hold polls = scene.network.holdRequests(message ->
+                    message.from().equals(lender.id) && message.what().startsWith("Compare-revoked"));
+            scene.cluster.within(5000, "the lender polls", () -> polls.count() > 0);
 
             holder.start();
             for (int millis = 0;

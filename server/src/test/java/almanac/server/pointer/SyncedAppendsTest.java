@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -127,6 +128,37 @@ class SyncedAppendsTest {
         }
     }
 
+    /** Here two real members run, and the leader is kept from applying what it commits. */
+    @Test
+    void leaderPledgesACommitBeforeAFollowerHearsOfIt(@TempDir Path folder) throws Exception {
+        try (PointerGroup group = new PointerGroup(folder, 3, PATIENT)) {
+            Pledge pledge = new Pledge(group.proofs(0), 0, START.term(), START, List.of());
+            try (RaftRun leader = run(group, 0, pledge);
+                    RaftRun follower = run(group, 1, Pledge.unkept())) {
+                leader.standInPlaceOf("p2");
+                PointerGroup.await("it leads", leader::leads);
+                UUID client = UUID.randomUUID();
+                leader.submit(client, 1, Wire.entry(List.of())).join();
+                long index = leader.map().position().index();
+
+                synchronized (leader.map()) {
+                    // The first is pledged as the leader begins to apply it, and the second is not.
+                    var _ = leader.submit(client, 2, Wire.entry(List.of()));
+                    var _ = leader.submit(client, 3, Wire.entry(List.of()));
+                    PointerGroup.await(
+                            "the follower has both",
+                            () -> follower.map().position().index() == index + 2);
+
+                    assertThat(Pledge.leftIn(group.proofs(0))
+                                    .orElseThrow()
+                                    .furthest()
+                                    .index())
+                            .isEqualTo(index + 2);
+                }
+            }
+        }
+    }
+
     /** Stands in for the lock of Ratis's log, and holds an append after its check of the term. */
     @SuppressWarnings("serial")
     private static final class HeldLog extends ReentrantReadWriteLock {
@@ -159,19 +191,23 @@ class SyncedAppendsTest {
     }
 
     private static RaftRun follower(PointerGroup group) throws IOException {
+        return run(group, 0, Pledge.unkept());
+    }
+
+    private static RaftRun run(PointerGroup group, int member, Pledge pledge) throws IOException {
         Image image = new Image(START, new Changes(0, true, List.of()));
         return new RaftRun(
                 group.cluster,
-                group.node(0),
+                group.node(member),
                 group.network.sockets(),
-                new MemberDisk(group.folder(0)).install(image),
+                new MemberDisk(group.folder(member)).install(image),
                 new Admission(
                         group.cluster.nodes().stream()
                                 .map(node -> Admission.peer(node.id(), node.host() + ":" + node.raftPort()))
                                 .toList(),
                         image),
                 START.term(),
-                Pledge.unkept(),
+                pledge,
                 () -> {});
     }
 
