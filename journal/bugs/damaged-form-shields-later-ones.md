@@ -19,12 +19,12 @@ The earlier forms were deleted in order, and the failure at the damaged one ende
 
 The others are deleted first. Each damaged form is judged by itself against the saved one, so two of them need nothing more.
 
-One doubt is left, and was not run. A damaged first form is deleted if it is no longer than the saved one. If one cleaner had joined all packs while another, which could not read one, saved a form with a gap, that first form has a pack more. It takes that race and damage to both objects on every replica.
+A damaged first form was also deleted if it was no longer than the saved one. If one cleaner had joined all packs while another, which could not read one, saved a form with a gap, that first form had a pack more, which was lost. Another model showed that in the simulation, and fixed it: a damaged form goes only if it is read to have nothing in the saved one's gaps.
 
 ## Cost
 
-None.
+A form whose bad block lies in such a gap stays, as any other damaged object does.
 
 ## Test
 
-`ErasedBytesTest.soundFormIsErasedBehindADamagedOneThatStays`, which failed before the fix.
+`ErasedBytesTest.soundFormIsErasedBehindADamagedOneThatStays`, which failed before the fix, and `damagedFirstFormStaysIfItHasAPackThatTheSoundOneLacks`.

@@ -25,9 +25,12 @@ A fourth model made the owners known without the object. When a claim ends, its 
 
 A fifth model had the cleaner delete such an object after half an hour. That lost readable history of other tables (`r1-vback-4`), and was undone.
 
+A sixth model added `Mender`, for [a few bad blocks](r1-vback-3.md). It also had the cleaner make a missing list as it joins the packs, if they leave no gap.
+
 ## What is open
 
-Until it is mended, all its tables are purged or the history has passed it, the object stays with its purged bytes, and the erasure stays pending, which is true. If the claim has no list, so does every later erasure: the claim is an earlier release's, its committer stopped before it ended, or the store was full.
+The object stays with its purged bytes, and the erasure stays pending, in three cases. A present or kept version needs the unreadable bytes, or over 256 KiB are unreadable, or the claim has no list.
+Without a list every later erasure stays pending too. The claim is then an earlier release's, the store was full, or its committer stopped and one of its packs was missing or damaged before they were joined.
 To delete the object sooner would end the only hope for saved rows. Two cures were thought through and not built. Store nodes could zero ranges of a replica that they hold for corrupt.
 And each pack could have its list put beside it before its swap, which doubles the puts of every round of edits.
 
@@ -35,9 +38,8 @@ And each pack could have its list put beside it before its swap, which doubles t
 |---|---|
 | Count the erasure as done | A wrong answer |
 | Delete the object at once | Other tables' histories may have sound files in it, and a read error may still pass |
-| Save its sound blocks, and delete it | A share's owner is in its trailer, and trailers are found from the end. Behind a bad block they can only be guessed among users' bytes, and one that is lost leaves a share that can be neither kept nor zeroed |
+| Save its sound blocks without a list, and delete it | A share's owner is in its trailer, and trailers are found from the end. Behind a bad block they can only be guessed among users' bytes, and one that is lost leaves a share that can be neither kept nor zeroed |
 | Read only the trailers, by small ranges | It would pass the test, whose damage is one byte. A real bad block nearly always holds a trailer |
-| Let the cleaner write the list as it joins the packs | It can't read a pack that is damaged by then, and a late put would outdate the list |
 
 ## Cost
 

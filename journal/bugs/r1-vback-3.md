@@ -1,11 +1,11 @@
 # A segment with one bad block is never given up
 
 Names: r1-vback-3
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model. Another model worked on it.
+An independent tester, which is a model. Another model fixed it.
 
 ## How it showed
 
@@ -13,12 +13,18 @@ With one store node, a bit of a segment was flipped and a table in it purged. An
 
 ## Cause
 
-The cleaner gave an object up only if its first and last bytes were lost, and now gives none up (`r1-vback-4`). It is part of `damaged-pack-holds-up-erasures`.
+The cleaner gave an object up only if its first and last bytes were lost, and then gave none up (`r1-vback-4`). It is part of `damaged-pack-holds-up-erasures`.
 
 ## Fix
 
-None was tried, for lack of time. To delete such an object would lose what can still be read of other tables. `docs/run/erasing.md` states the limit again.
+`Mender` reads a damaged claim's packs and segments in halves, down to single blocks. It saves all that it can read as the segment's next form, at the same addresses, with the trailers restored from the claim's list and the purged shares zeroed. Only then does it delete them. So no readable byte of another table is lost.
+
+The unreadable blocks are given up, under three conditions. They have been unreadable for half an hour. They come to at most 256 KiB. And no present or kept version names the claim: the cleaner first moves all tables out of it, which fails for one that needs those blocks. The other cases [stay open](damaged-pack-holds-up-erasures.md).
+
+## Cost
+
+Past versions that needed those blocks stay unreadable even if a sound replica returns later. Quiet tables leave older segments early. The half hour starts again when another builder takes over the cleaning.
 
 ## Test
 
-None of its own, for lack of time. The expected failures of `damaged-pack-holds-up-erasures` damage whole objects.
+`ErasedBytesTest.badBlockOfASegmentKeepsNoPurgedRowsAndCostsNoReadableHistory` and `badBlockOfAPackKeepsNoPurgedRows`.

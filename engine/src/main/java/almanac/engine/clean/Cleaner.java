@@ -79,8 +79,10 @@ public final class Cleaner {
             Map<Long, List<Listed>> packs,
             boolean hasAllPacks,
             Map<Long, List<Listed>> segments,
+            Set<Long> withShareLists,
             Horizon horizon,
             Set<Long> open,
+            Set<Long> unnamed,
             List<Versioned<Pointer>> pointers,
             List<Versioned<Erasure>> erasures,
             boolean onHold) {}
@@ -91,6 +93,7 @@ public final class Cleaner {
     private final Folder folder;
     private final Thinning thinning;
     private final Eraser eraser;
+    private final Mender mender;
     private final Suspects suspects = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
@@ -108,6 +111,7 @@ public final class Cleaner {
         this.folder = new Folder(node);
         this.absences = new Absences(node);
         this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
+        this.mender = new Mender(node);
         this.marks = new Marks(node);
     }
 
@@ -169,8 +173,8 @@ public final class Cleaner {
         Map<Long, List<Listed>> remnants = window.of(Remnant.PREFIX);
         thinning.learn(remnants, window.of(RUNS), window::covers);
         Map<Long, List<Listed>> runs = joined(List.of(remnants, window.of(RUNS)));
-        Map<Long, List<Listed>> lasting =
-                joined(List.of(segments, packs, runs, Listings.byOwner(node, ShareList.PREFIX)));
+        Map<Long, List<Listed>> shareLists = Listings.byOwner(node, ShareList.PREFIX);
+        Map<Long, List<Listed>> lasting = joined(List.of(segments, packs, runs, shareLists));
         Map<Long, List<Listed>> bases = window.of(BASES);
         Map<Long, List<Listed>> parts = window.of(PARTS);
         if (!advanceHorizon()) {
@@ -247,8 +251,10 @@ public final class Cleaner {
                 packs,
                 hasAllPacks,
                 segments,
+                shareLists.keySet(),
                 horizon,
                 open,
+                unnamed,
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
@@ -270,7 +276,10 @@ public final class Cleaner {
                 troubles.attempt(
                         "fold packs",
                         ObjectNames.packsOf(claim),
-                        () -> folder.fold(claim, claim <= lastToErase ? purged : null));
+                        () -> folder.fold(
+                                claim,
+                                claim <= lastToErase ? purged : null,
+                                !look.withShareLists().contains(claim)));
             }
         }
         troubles.attempt("close strays", strays::close);
@@ -278,7 +287,7 @@ public final class Cleaner {
         strays.forget(look.pointers().stream()
                 .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
-        relocate(look.horizon().relocation().expiredBefore());
+        relocate(Math.max(look.horizon().relocation().expiredBefore(), mender.claimsToLeave()));
     }
 
     private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
@@ -301,7 +310,8 @@ public final class Cleaner {
                 look.segments(),
                 stuckPacks,
                 erasure -> look.hasAllPacks() && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
-                node.nowMillis() + 2 * node.settings().cleaningMillis());
+                node.nowMillis() + 2 * node.settings().cleaningMillis(),
+                claims -> mender.mend(claims, look.unnamed()::contains, Eraser.sharesOf(erasures)));
         if (absences.areOver()) {
             eraser.forget(erasures, look.horizon());
         }

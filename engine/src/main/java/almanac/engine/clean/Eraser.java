@@ -127,13 +127,15 @@ final class Eraser {
      * @param segments listed after these erasures were recorded, and after the packs
      * @param stuckPacks those whose shares can't be erased now
      * @param mayEnd whether an erasure has nothing left outside these segments and packs
+     * @param onHeldUp is told, at the end of a pass, the claims that are known to keep an erasure from ending
      */
     void eraseShares(
             List<Versioned<Erasure>> erasures,
             Map<Long, List<Listed>> segments,
             List<Listed> stuckPacks,
             Predicate<Versioned<Erasure>> mayEnd,
-            long untilMillis) {
+            long untilMillis,
+            Consumer<Set<Long>> onHeldUp) {
         if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
             if (!revisionsByTag(pass)
                     .entrySet()
@@ -175,13 +177,15 @@ final class Eraser {
             List<Versioned<Erasure>> ready = pass.stream()
                     .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
                     .toList();
-            List<Versioned<Erasure>> ended = new Obstacles(scheduler, store).unhindered(ready, stuck, choice);
+            Obstacles.Verdict verdict = new Obstacles(scheduler, store).judge(ready, stuck, choice);
+            List<Versioned<Erasure>> ended = verdict.free();
             Tasks.forEach(
                     scheduler,
                     ended.size(),
                     RECORDS_AT_ONCE,
                     index -> catalog.swap(new Transaction()
                             .replace(ended.get(index), ended.get(index).get().done())));
+            onHeldUp.accept(verdict.claims());
         }
     }
 
@@ -290,7 +294,7 @@ final class Eraser {
                 } else if (later == null) {
                     content = bytes;
                 } else {
-                    content = scheduler.await(scheduler.compute(() -> PackShares.withSharesOf(later, bytes)));
+                    content = scheduler.await(scheduler.compute(() -> PackShares.withSharesOf(later, 0, bytes)));
                     hasGrown |= !Arrays.equals(content, later);
                 }
             } catch (AlmanacException e) {
@@ -349,8 +353,8 @@ final class Eraser {
     }
 
     /**
-     * A damaged form can't be compared. But forms differ only in what is erased and in the gaps that are filled, and the first
-     * has none filled. It fails if a damaged form may have more, since that may also have rows to erase.
+     * A damaged form can't be compared whole. But it can have more only where the saved one has a gap. It fails if a damaged form
+     * may have more, since that may also have rows to erase.
      */
     private boolean isSuperseded(Listed form, byte[] saved) {
         try {
@@ -358,13 +362,19 @@ final class Eraser {
             return bytes != null && scheduler.await(scheduler.compute(() -> PackShares.holds(saved, 0, bytes)));
         } catch (AlmanacException e) {
             requireLoss(e);
-            if (ObjectNames.isFirstForm(form.name())
-                    ? form.length() <= saved.length
-                    : scheduler.await(scheduler.compute(() -> PackShares.hasNoGap(saved, form.length())))) {
+            if (form.length() <= saved.length
+                    && scheduler.await(scheduler.compute(() -> PackShares.gaps(saved, (int) form.length()))).stream()
+                            .allMatch(gap -> hasTheSameIn(gap, form, saved))) {
                 return true;
             }
             throw e;
         }
+    }
+
+    private boolean hasTheSameIn(PackShares.Gap gap, Listed form, byte[] saved) {
+        byte[] bytes =
+                scheduler.await(store.get(form.name(), gap.start(), gap.end() - gap.start(), ObjectStore.Lane.BULK));
+        return Arrays.equals(bytes, 0, bytes.length, saved, gap.start(), gap.end());
     }
 
     private static AlmanacException requireLoss(AlmanacException failure) {

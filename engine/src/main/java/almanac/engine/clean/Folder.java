@@ -8,6 +8,7 @@ import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
+import almanac.engine.storage.ShareList;
 import almanac.engine.task.Tasks;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -79,14 +80,15 @@ final class Folder {
      * The claim is known to be closed, so every pack that a snapshot can name is in a listing made now.
      *
      * @param purged if an erasure waits for this fold, the shares to leave out at once, since a full store has room only for the rest
+     * @param lacksList whether its committer has left no {@link ShareList}
      */
-    void fold(long claim, PackShares.@Nullable Choice purged) {
+    void fold(long claim, PackShares.@Nullable Choice purged, boolean lacksList) {
         List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
         long bytes = listed.stream().mapToLong(Listed::length).sum();
-        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed, purged));
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed, purged, lacksList));
     }
 
-    private void fold(long claim, List<Listed> listed, PackShares.@Nullable Choice purged) {
+    private void fold(long claim, List<Listed> listed, PackShares.@Nullable Choice purged, boolean lacksList) {
         Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
         Map<Listed, byte[]> packs = readPacks(listed, damaged);
         packs.keySet().forEach(stuck::remove);
@@ -117,6 +119,11 @@ final class Folder {
                 .filter(pack -> PackShares.hasPack(saved, position(pack), pack.length()))
                 .forEach(held::add);
         Listings.delete(node, held);
+        // A gap may yet be filled, and the list would then miss that pack's shares.
+        if (lacksList && node.compute(() -> PackShares.hasNoGap(saved, saved.length))) {
+            byte[] list = node.compute(() -> ShareList.of(saved));
+            Tasks.attempt("list a claim's shares", () -> save(ShareList.nameOf(claim), list, false));
+        }
         held.forEach(damaged::remove);
         if (!damaged.isEmpty()) {
             throw damaged.values().iterator().next();
@@ -151,11 +158,11 @@ final class Folder {
         }
     }
 
-    private void save(String name, byte[] segment, boolean freesRoom) {
+    private void save(String name, byte[] content, boolean freesRoom) {
         node.await(
                 freesRoom
-                        ? node.store().putToFreeRoom(name, segment, ObjectStore.Relief.REWRITE)
-                        : node.store().put(name, segment, ObjectStore.Lane.BULK));
+                        ? node.store().putToFreeRoom(name, content, ObjectStore.Relief.REWRITE)
+                        : node.store().put(name, content, ObjectStore.Lane.BULK));
     }
 
     private Map<Listed, byte[]> readPacks(List<Listed> listed, Map<Listed, AlmanacException> damaged) {
@@ -191,8 +198,9 @@ final class Folder {
         return segment;
     }
 
-    static int position(Listed pack) {
-        return Math.toIntExact(ObjectNames.sequence(pack.name()));
+    /** Of a pack or a segment, in its claim. */
+    static int position(Listed object) {
+        return object.name().startsWith(ObjectNames.PACKS) ? Math.toIntExact(ObjectNames.sequence(object.name())) : 0;
     }
 
     private byte[] read(Listed object) {

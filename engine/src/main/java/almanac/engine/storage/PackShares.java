@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Says whose the bytes of a pack or a segment are, so that one table's can be erased from among others' history. What one
@@ -14,7 +15,7 @@ import java.util.List;
  * but that trailer.
  */
 public final class PackShares {
-    private static final int TRAILER_BYTES = 21;
+    static final int TRAILER_BYTES = 21;
     private static final int REVISION_AT = 8;
     private static final int LENGTH_AT = 16;
     private static final byte MARK = (byte) 0xa5;
@@ -24,7 +25,10 @@ public final class PackShares {
         boolean includes(long tag, long revision);
     }
 
-    private record Share(int start, int end, long tag, long revision) {}
+    record Share(int start, int end, long tag, long revision) {}
+
+    /** Where a segment has no share. */
+    public record Gap(int start, int end) {}
 
     private PackShares() {}
 
@@ -66,32 +70,41 @@ public final class PackShares {
 
     /** A copy of a segment, with a pack in the gap that was left for it. */
     public static byte[] filled(byte[] segment, int position, byte[] pack) {
-        byte[] filled = Arrays.copyOf(segment, Math.max(segment.length, position + pack.length));
-        if (!holds(segment, position, pack)) {
-            if (!isZero(filled, position, position + pack.length)) {
-                throw new IllegalStateException("the segment has another pack at " + position);
-            }
-            System.arraycopy(pack, 0, filled, position, pack.length);
+        byte[] filled = withSharesOf(segment, position, pack);
+        if (!holds(filled, position, pack)) {
+            throw new IllegalStateException("the segment has another pack at " + position);
         }
         return filled;
     }
 
-    /** A segment, or a copy of it with the shares that another of its forms has in its gaps. */
-    public static byte[] withSharesOf(byte[] segment, byte[] form) {
-        if (holds(segment, 0, form)) {
+    /** A segment, or a copy of it with what a pack or another of its forms has in its gaps, or in blocks that it gave up. */
+    public static byte[] withSharesOf(byte[] segment, int position, byte[] form) {
+        if (holds(segment, position, form)) {
             return segment;
         }
-        byte[] both = Arrays.copyOf(segment, Math.max(segment.length, form.length));
+        byte[] both = Arrays.copyOf(segment, Math.max(segment.length, position + form.length));
         for (Share share : of(form)) {
             int end = share.end() + TRAILER_BYTES;
-            if (isZero(both, share.start(), end)) {
-                System.arraycopy(form, share.start(), both, share.start(), end - share.start());
+            boolean isErased = isZero(both, position + share.start(), position + share.end())
+                    && !isZero(both, position + share.end(), position + end);
+            if (!isErased) {
+                fillZeros(both, position, form, share.start(), end);
             }
         }
         return both;
     }
 
-    /** Whether a segment has these bytes at a position, apart from the shares that were erased in either, and their gaps. */
+    /** Copies a range of bytes that belong at a position over the segment's zeros there, and returns the segment. */
+    public static byte[] fillZeros(byte[] segment, int position, byte[] bytes, int from, int to) {
+        for (int at = from; at < to; at++) {
+            if (segment[position + at] == 0) {
+                segment[position + at] = bytes[at];
+            }
+        }
+        return segment;
+    }
+
+    /** Whether a segment has these bytes at a position, apart from the shares that are erased in it, and from their zeros. */
     public static boolean holds(byte[] segment, int position, byte[] bytes) {
         if (position + bytes.length > segment.length) {
             return false;
@@ -101,9 +114,9 @@ public final class PackShares {
         }
         int gapEnd = bytes.length;
         for (Share share : of(bytes)) {
-            boolean isErased = isZero(segment, position + share.start(), position + share.end())
-                    || isZero(bytes, share.start(), share.end());
-            if (!isAt(segment, position, bytes, isErased ? share.end() : share.start(), share.end() + TRAILER_BYTES)) {
+            boolean isErased = isZero(segment, position + share.start(), position + share.end());
+            if (!isAt(segment, position, bytes, share.end(), share.end() + TRAILER_BYTES)
+                    || !(isErased || isAtButForZeros(segment, position, bytes, share.start(), share.end()))) {
                 return false;
             }
             gapEnd = share.start();
@@ -113,10 +126,20 @@ public final class PackShares {
 
     /** Whether a segment has a pack at every position up to a length, so that no other form of it can have more there. */
     public static boolean hasNoGap(byte[] segment, long length) {
-        return length
-                == of(segment).stream()
-                        .mapToLong(share -> Math.max(0, Math.min(length, share.end() + TRAILER_BYTES) - share.start()))
-                        .sum();
+        return gaps(segment, Math.toIntExact(length)).isEmpty();
+    }
+
+    /** Up to a length, which may lie beyond the segment's end. */
+    public static List<Gap> gaps(byte[] segment, int length) {
+        List<Gap> gaps = new ArrayList<>();
+        int start = 0;
+        for (Share share : of(segment).reversed()) {
+            gaps.add(new Gap(start, Math.min(length, share.start())));
+            start = share.end() + TRAILER_BYTES;
+        }
+        gaps.add(new Gap(start, length));
+        gaps.removeIf(gap -> gap.start() >= gap.end());
+        return gaps;
     }
 
     /** Whether a segment has the pack of that place. A place is given out once, and erasing leaves the trailers. */
@@ -128,8 +151,13 @@ public final class PackShares {
         return Arrays.equals(segment, position + from, position + to, bytes, from, to);
     }
 
+    private static boolean isAtButForZeros(byte[] segment, int position, byte[] bytes, int from, int to) {
+        return isAt(segment, position, bytes, from, to)
+                || IntStream.range(from, to).allMatch(at -> bytes[at] == 0 || bytes[at] == segment[position + at]);
+    }
+
     /** From the last. Zeros lie where a pack was never saved. What release 0.1.0 wrote has no trailers, and ends the walk. */
-    private static List<Share> of(byte[] bytes) {
+    static List<Share> of(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         List<Share> shares = new ArrayList<>();
         for (int position = bytes.length; position >= TRAILER_BYTES; ) {

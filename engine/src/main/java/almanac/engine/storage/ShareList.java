@@ -9,18 +9,40 @@ import java.util.List;
 
 /**
  * A copy of the trailers of all {@link PackShares} that were ever put under a claim, in an object of its own. It tells whose
- * bytes a pack or a segment holds when that is damaged. A claim has none if its writer stopped, or couldn't save it.
+ * bytes a pack or a segment holds when that is damaged. If a claim's writer stopped or couldn't save it, the cleaner makes it from the segment.
  */
 public final class ShareList {
     public static final String PREFIX = "shares/";
     private static final int FORMAT_VERSION = 1;
 
-    public record Entry(long tag, long revision) {}
+    /** @param length with the trailer */
+    public record Entry(long tag, long revision, int length) {}
 
     private final Encoder out = new Encoder().number(FORMAT_VERSION);
 
     public static String nameOf(long claim) {
         return PREFIX + Ids.text(claim);
+    }
+
+    /** That of a segment without a gap. */
+    public static byte[] of(byte[] segment) {
+        ShareList list = new ShareList();
+        for (PackShares.Share share : PackShares.of(segment).reversed()) {
+            list.add(share.tag(), share.revision(), share.end() - share.start());
+        }
+        return list.finish();
+    }
+
+    /** Writes the trailers of all a segment's shares at their places. */
+    public static void restoreTrailers(byte[] segment, List<Entry> shares) {
+        int start = 0;
+        for (Entry share : shares) {
+            int length = share.length() - PackShares.TRAILER_BYTES;
+            byte[] trailer =
+                    PackShares.trailer(share.tag(), share.revision(), length).inlineBytes();
+            System.arraycopy(trailer, 0, segment, start + length, trailer.length);
+            start += share.length();
+        }
     }
 
     /** Notes the share that follows the last one, and returns its trailer. */
@@ -42,7 +64,7 @@ public final class ShareList {
         List<Entry> entries = new ArrayList<>();
         long end = 0;
         for (int length = in.count(); length > 0 && end < to; length = in.count()) {
-            Entry entry = new Entry(in.number(), in.number());
+            Entry entry = new Entry(in.number(), in.number(), length);
             end += length;
             if (end > from) {
                 entries.add(entry);

@@ -18,18 +18,22 @@ import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Edit;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Deed;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.ShareList;
+import almanac.engine.storage.StoredFiles;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Cells;
+import almanac.format.keyed.FileRef;
 import almanac.format.rule.PurgedNotes;
 import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -312,9 +316,9 @@ class ErasedBytesTest {
             awaitDone(scene);
 
             assertThat(scene.cluster.objects.names("")).doesNotContain(run).contains(label);
-            // A round that is paused before its end would take the place of the first hour's.
-            scene.outside.sleep(2000);
-            scene.passHours(26);
+            // The nodes stay awake until the history's next mark, so the phase of the cleaner's round doesn't matter.
+            scene.outside.sleep(Scene.HOUR_MILLIS);
+            scene.passHours(25);
             scene.cluster.within(MINUTES, "the label is swept", () -> !scene.cluster.objects.isSaved(label));
         });
     }
@@ -708,10 +712,18 @@ class ErasedBytesTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @Test
+    void damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt() {
+        assertDamagedPackGoesWithItsNeighbour(true);
+    }
+
+    @Test
     @KnownBug("damaged-pack-holds-up-erasures")
-    void damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt(boolean ownersAreKnown) {
+    void damagedPackWithoutAListGoesOnceNoPresentVersionNeedsIt() {
+        assertDamagedPackGoesWithItsNeighbour(false);
+    }
+
+    private static void assertDamagedPackGoesWithItsNeighbour(boolean ownersAreKnown) {
         Scene.small(scene -> {
             TableName neighbour = purgeBesideANeighbourInADamagedSegment(scene, ownersAreKnown);
             scene.outside.sleep(5 * MINUTES);
@@ -733,6 +745,110 @@ class ErasedBytesTest {
 
             assertThat(holding(scene, "secret")).isEmpty();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void badBlockOfASegmentKeepsNoPurgedRowsAndCostsNoReadableHistory(boolean committerStops) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            long claim = claimOf(scene, TABLE);
+            TableName neighbour = neighbourIn(scene, claim);
+            List<FileRef> history = new ArrayList<>();
+            for (int edit = 0; edit < 20; edit++) {
+                scene.send(scene.edit(neighbour, Edit.Op.PUT, "k", "a=" + "x".repeat(1000) + edit));
+                history.add(scene.cluster
+                        .pointers
+                        .get(Pointer.FAMILY, neighbour.toString())
+                        .snapshot());
+            }
+            if (committerStops) {
+                restartAll(scene);
+            }
+            awaitSegment(scene);
+            String first = ObjectNames.segment(claim);
+            byte[] sound = scene.cluster.objects.saved(first);
+            scene.drop();
+            purge(scene, "purge");
+            scene.cluster.objects.rotBlock(first);
+            List<FileRef> readable = readable(scene, history);
+            assertThat(readable).isNotEmpty().hasSizeLessThan(history.size());
+
+            scene.outside.sleep(2 * MINUTES);
+            assertThat(scene.cluster.objects.names(first))
+                    .as("the errors may pass")
+                    .containsExactly(first);
+            scene.outside.sleep(MINUTES);
+            awaitDone(scene);
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(readable(scene, history)).containsAll(readable);
+
+            // A disk returns with a sound replica.
+            scene.cluster.objects.mend(first);
+            scene.cluster.objects.overwrite(first, sound);
+            scene.cluster.within(
+                    MINUTES, "it is erased too", () -> holding(scene, "secret").isEmpty());
+            assertThat(readable(scene, history)).containsAll(readable);
+        });
+    }
+
+    /** The pack has a purged share and another, and is its claim's only one. */
+    @Test
+    void badBlockOfAPackKeepsNoPurgedRows() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            long claim = claimOf(scene, TABLE);
+            TableName neighbour = neighbourIn(scene, claim);
+            scene.put("k", "a=" + "secret".repeat(4000));
+            scene.send(scene.edit(neighbour, Edit.Op.PUT, "k", "a=spared"));
+            awaitSegment(scene);
+            scene.passHours(8);
+            scene.cluster.within(MINUTES, "the neighbour has moved", () -> claimOf(scene, neighbour) != claim);
+            scene.drop();
+            purge(scene, "purge");
+            String pack = ObjectNames.pack(claim, 0);
+            scene.cluster.objects.rotBlock(pack);
+            scene.cluster.objects.overwrite(pack, scene.cluster.objects.saved(ObjectNames.segment(claim)));
+            scene.cluster.objects.loseObject(ObjectNames.segment(claim));
+
+            scene.outside.sleep(3 * MINUTES);
+            awaitDone(scene);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(holding(scene, "spared")).anyMatch(name -> name.startsWith(ObjectNames.segment(claim)));
+        });
+    }
+
+    /** One cleaner has joined all packs, and another, which could not read the first, has left a gap. */
+    @Test
+    void damagedFirstFormStaysIfItHasAPackThatTheSoundOneLacks() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.put("kept", "a=" + "x".repeat(5000));
+            int gap = (int) ObjectNames.sequence(
+                    scene.cluster.objects.names(ObjectNames.PACKS).getLast());
+            String first = awaitSegment(scene);
+            byte[] withGap = scene.cluster.objects.saved(first).clone();
+            Arrays.fill(withGap, 0, gap, (byte) 0);
+
+            scene.cluster.objects.rot(first);
+            scene.cluster.objects.overwrite(laterForm(first, 1), withGap);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(scene.cluster.objects.names(first)).contains(first);
+        });
+    }
+
+    private static List<FileRef> readable(Scene scene, List<FileRef> files) {
+        Set<FileRef> lost = scene.call(engine -> new Damage(
+                        engine.node().scheduler(),
+                        engine.node().catalog(),
+                        new StoredFiles(engine.node().store()))
+                .lostAmong(files, Damage.Check.WHOLE));
+        return files.stream().filter(file -> !lost.contains(file)).toList();
     }
 
     @Test

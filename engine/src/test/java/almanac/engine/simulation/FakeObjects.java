@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 final class FakeObjects {
     private static final long TIMEOUT_MILLIS = 5000;
     private static final long HAUNT_MILLIS = 8000;
+    private static final int BLOCK_BYTES = 4096;
 
     boolean hasRoom = true;
     /** While set, only the puts that free room are taken. */
@@ -37,6 +38,7 @@ final class FakeObjects {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> frail = new HashSet<>();
     private final Set<String> rotten = new HashSet<>();
+    private final Set<String> withBadBlock = new HashSet<>();
     private final Set<String> condemned = new HashSet<>();
     private final List<Runnable> deletionWatchers = new ArrayList<>();
 
@@ -111,6 +113,12 @@ final class FakeObjects {
         rotten.add(name);
     }
 
+    /** Fails the reads that touch the 4 KiB block in an object's middle. */
+    void rotBlock(String name) {
+        world.hasDamage = true;
+        withBadBlock.add(name);
+    }
+
     /** Fails every read of an object, as a store node does once it has found damage in it. */
     void condemn(String name) {
         world.hasDamage = true;
@@ -120,6 +128,7 @@ final class FakeObjects {
     /** As when a disk's errors pass. */
     void mend(String name) {
         condemned.remove(name);
+        withBadBlock.remove(name);
     }
 
     /** While set, every read is answered as if all copies were corrupt, as after long read errors. */
@@ -236,7 +245,9 @@ final class FakeObjects {
             // What a segment that was folded anew from packs that came back does to a reader of expired history.
             throw new MissingObjectException(name);
         }
+        int block = content.length / 2 / BLOCK_BYTES * BLOCK_BYTES;
         if (isUnreadable
+                || (withBadBlock.contains(name) && offset < block + BLOCK_BYTES && block < offset + length)
                 || condemned.contains(name)
                 || (rotten.contains(name) && offset <= content.length / 2 && content.length / 2 < offset + length)) {
             throw Network.unavailable("a sound replica").with(ObjectStore.ALL_CORRUPT, true);

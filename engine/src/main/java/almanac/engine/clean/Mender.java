@@ -1,0 +1,138 @@
+package almanac.engine.clean;
+
+import almanac.engine.core.AlmanacException;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.PackShares;
+import almanac.engine.storage.ShareList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the erasures that a few bad blocks hold up. It saves all that can be read of a claim's packs and segments as the segment's
+ * next form, and deletes them. The bad blocks become zeros. So it waits until no present version names the claim, and until
+ * read errors have had time to pass. What it gives up is history that could not be read anyway.
+ */
+final class Mender {
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+    /** It leaves the disks their part of an erasure's hour. */
+    private static final long PATIENCE_MILLIS = 30 * 60_000;
+    /** The unit in which store nodes check their bytes. */
+    private static final int BLOCK_BYTES = 4096;
+    /** More than this is likelier a failing disk, which may yet be read, than bad blocks. */
+    private static final int MOST_LOST_BYTES = 256 << 10;
+
+    private final Node node;
+    private final Map<Long, Long> damagedSinceMillis = new HashMap<>();
+
+    Mender(Node node) {
+        this.node = node;
+    }
+
+    /** Tables must leave the claims before this one. */
+    long claimsToLeave() {
+        return damagedSinceMillis.keySet().stream().map(claim -> claim + 1).reduce(0L, Math::max);
+    }
+
+    /**
+     * @param claims all that hold up an erasure now. They are closed
+     * @param isUnnamed whether only the history can name a claim's files
+     */
+    void mend(Set<Long> claims, LongPredicate isUnnamed, PackShares.Choice purged) {
+        damagedSinceMillis.keySet().retainAll(claims);
+        for (long claim : claims) {
+            node.scheduler()
+                    .troubles()
+                    .attempt(
+                            "mend a segment",
+                            ObjectNames.segment(claim),
+                            () -> mend(claim, isUnnamed.test(claim), purged));
+        }
+    }
+
+    private void mend(long claim, boolean isUnnamed, PackShares.Choice purged) {
+        // In this order, since a segment is saved before its packs are deleted.
+        List<Listed> packs = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
+        List<Listed> forms = Listings.byOwner(node, ObjectNames.segment(claim)).getOrDefault(claim, List.of());
+        List<Listed> objects = Stream.concat(forms.stream(), packs.stream()).toList();
+        int length = Math.toIntExact(objects.stream()
+                .map(object -> Folder.position(object) + object.length())
+                .reduce(0L, Math::max));
+        List<ShareList.Entry> shares = new Obstacles(node.scheduler(), node.store()).sharesOf(claim, 0, length);
+        if (shares.isEmpty()) {
+            return;
+        }
+        node.workspace().run(Folder.OWNER, (long) Folder.COPIES * length, () -> {
+            Reading reading = new Reading(length);
+            objects.forEach(object -> reading.add(object, 0, Math.toIntExact(object.length())));
+            if (reading.lostBytes == 0 || reading.lostBytes > MOST_LOST_BYTES) {
+                damagedSinceMillis.remove(claim);
+                return;
+            }
+            long sinceMillis = damagedSinceMillis.computeIfAbsent(claim, _ -> node.nowMillis());
+            if (!isUnnamed || node.nowMillis() - sinceMillis < PATIENCE_MILLIS) {
+                return;
+            }
+            String last = forms.isEmpty()
+                    ? ObjectNames.segment(claim)
+                    : forms.getLast().name();
+            String next = node.compute(() -> {
+                ShareList.restoreTrailers(reading.bytes, shares);
+                PackShares.erase(reading.bytes, purged);
+                return ObjectNames.nextForm(last, 0, reading.bytes);
+            });
+            node.await(node.store().putToFreeRoom(next, reading.bytes, ObjectStore.Relief.REWRITE));
+            if (Arrays.equals(reading.bytes, node.await(node.store().get(next, 0, length, ObjectStore.Lane.BULK)))) {
+                LOG.info(
+                        "To end an erasure, {} unreadable bytes of history in {} are given up",
+                        reading.lostBytes,
+                        last);
+                Listings.delete(node, objects);
+                damagedSinceMillis.remove(claim);
+            }
+        });
+    }
+
+    /** A claim's bytes, each from whichever object gives it. */
+    private final class Reading {
+        final byte[] bytes;
+        int lostBytes;
+
+        Reading(int length) {
+            bytes = new byte[length];
+        }
+
+        /** A range that fails is read in halves, down to single blocks. */
+        void add(Listed object, int from, int to) {
+            if (lostBytes > MOST_LOST_BYTES) {
+                return;
+            }
+            try {
+                byte[] piece = node.await(node.store().get(object.name(), from, to - from, ObjectStore.Lane.BULK));
+                node.compute(() -> PackShares.fillZeros(bytes, Folder.position(object) + from, piece, 0, piece.length));
+            } catch (AlmanacException e) {
+                if (!Damage.isLoss(e)) {
+                    throw e;
+                }
+                int middle = from + Math.ceilDiv(to - from, BLOCK_BYTES) / 2 * BLOCK_BYTES;
+                if (middle == from) {
+                    lostBytes += to - from;
+                } else {
+                    add(object, from, middle);
+                    add(object, middle, to);
+                }
+            }
+        }
+    }
+}
