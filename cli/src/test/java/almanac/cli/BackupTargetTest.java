@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -129,6 +131,70 @@ class BackupTargetTest {
             assertNextPointRecovers(target, "rotten");
             follower.cancel(true);
             threads.close();
+        }
+    }
+
+    @Test
+    void followerMakesRoomInAFullTargetWhileItRunsAndAsItStarts() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            Future<?> follower = follow(() -> bucket.target("prod", "prod"), 1);
+            awaitPoint();
+            awaitPoint();
+            table.replace(file("second"));
+            awaitPoint();
+            bucket.copy("prod/", "stopped/");
+            bucket.change("stopped/lock", _ -> null);
+            int room = bucket.keys("prod/objects/").size();
+            bucket.beforeEachCall(call -> {
+                String objects = call.caller() + "/objects/";
+                if (call.method().equals("PUT")
+                        && call.key().startsWith(objects)
+                        && bucket.keys(objects).size() >= room) {
+                    throw new IllegalStateException("full");
+                }
+            });
+
+            table.replace(file("third"));
+
+            assertNextPointRecovers(() -> bucket.target("prod", "prod"), "running");
+            follower.cancel(true);
+            follow(() -> bucket.target("stopped", "stopped"), 1);
+            verify(() -> bucket.target("stopped", "stopped"));
+            threads.shutdownNow();
+            threads.close();
+        }
+    }
+
+    @Test
+    void backupThatIsEndedInAWriteLeavesNoRowsInTheTemporaryFolder() throws Exception {
+        Installation almanac = new Installation(home);
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            BlockingQueue<CompletableFuture<?>> writes = new LinkedBlockingQueue<>();
+            bucket.beforeEachCall(call -> {
+                if (call.caller().equals("ended")
+                        && call.method().equals("PUT")
+                        && call.key().endsWith(".backup")) {
+                    CompletableFuture<Void> held = new CompletableFuture<>();
+                    writes.add(held);
+                    held.join();
+                }
+            });
+            String command = "backup s3://backups/prod --dir prod";
+            for (String signal : List.of("-TERM", "-KILL")) {
+                Process backup =
+                        almanac.start(bucket.environment("ended"), command).process();
+                Installation.await("it writes", () -> !writes.isEmpty());
+                assertThat(home.resolve("tmp")).isDirectoryContaining("glob:**/almanac-backup-*");
+                Installation.signal(signal, backup.toHandle());
+                backup.waitFor();
+                writes.removeIf(write -> write.cancel(false));
+                bucket.change("prod/lock", _ -> null);
+                if (signal.equals("-KILL")) {
+                    almanac.ok(bucket.environment("next"), command);
+                }
+
+                assertThat(home.resolve("tmp")).as(signal).isDirectoryNotContaining("glob:**/almanac-backup-*");
+            }
         }
     }
 
@@ -250,9 +316,14 @@ class BackupTargetTest {
     }
 
     private Future<?> follow(Supplier<Target> into) throws Exception {
+        return follow(into, 24);
+    }
+
+    private Future<?> follow(Supplier<Target> into, int hours) throws Exception {
+        begun.clear();
         Future<?> follower = threads.submit(() -> {
             try (Target target = into.get()) {
-                Follower.follow(cluster.config(), target, 24, new Tally(), new Follower.Listener() {
+                Follower.follow(cluster.config(), target, hours, new Tally(), new Follower.Listener() {
                     @Override
                     public void began(Backup.Result first) {
                         begun.add(first.file());

@@ -58,10 +58,17 @@ final class FakeBucket implements AutoCloseable {
     }
 
     Target target(String path, String caller) {
-        return Target.of(
-                "s3:/" + BUCKET + "/" + path,
-                Map.of("s3_endpoint", "http://127.0.0.1:" + server.getAddress().getPort()),
-                Map.of("AWS_ACCESS_KEY_ID", caller, "AWS_SECRET_ACCESS_KEY", "not-a-secret"));
+        return Target.of("s3:/" + BUCKET + "/" + path, Map.of(), environment(caller));
+    }
+
+    Map<String, String> environment(String caller) {
+        return Map.of(
+                "AWS_ENDPOINT_URL",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "AWS_ACCESS_KEY_ID",
+                caller,
+                "AWS_SECRET_ACCESS_KEY",
+                "not-a-secret");
     }
 
     void beforeEachCall(Consumer<Call> action) {

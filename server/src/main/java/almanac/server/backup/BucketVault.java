@@ -27,12 +27,14 @@ final class BucketVault implements Vault {
 
     private final Bucket bucket;
     private final Intents intents;
+    private final Drafts drafts;
     private volatile @Nullable BucketLock lock;
     private volatile boolean knowsIntents;
 
     BucketVault(Bucket bucket) {
         this.bucket = bucket;
         this.intents = new Intents(bucket);
+        this.drafts = new Drafts(bucket.endpoint() + " " + bucket.locate(""));
     }
 
     @Override
@@ -67,6 +69,7 @@ final class BucketVault implements Vault {
         }
         knowsIntents = false;
         requireNonNull(lock).take();
+        drafts.deleteOthers();
         intents.read();
         knowsIntents = true;
         return true;
@@ -114,7 +117,7 @@ final class BucketVault implements Vault {
 
     @Override
     public Path draft() throws IOException {
-        return Files.createTempFile("almanac-backup-", "");
+        return drafts.create();
     }
 
     @Override
@@ -177,5 +180,6 @@ final class BucketVault implements Vault {
     @Override
     public void close() {
         bucket.close();
+        drafts.close();
     }
 }

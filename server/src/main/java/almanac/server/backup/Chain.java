@@ -101,6 +101,15 @@ final class Chain {
         return header.damaged();
     }
 
+    long steadyMillis() {
+        return contents.steadyMillis();
+    }
+
+    /** Those of a step that may yet arrive. */
+    List<FileRef> pendingObjects() {
+        return pending == null ? List.of() : pending.copied().allObjects();
+    }
+
     /** What keeps the newest point from being recovered, once those files are gone. */
     List<Audit.Flaw> flawsWithout(List<String> going) throws IOException {
         return audit.of(

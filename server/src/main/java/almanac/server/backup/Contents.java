@@ -82,6 +82,11 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
         return lasting;
     }
 
+    long steadyMillis() {
+        Horizon horizon = map.of(Horizon.FAMILY).get("");
+        return horizon == null ? 0 : horizon.elapsedMillis();
+    }
+
     /** A purge's record lasts only until the history has passed it. */
     boolean mayHavePurgedSince(Contents earlier) {
         Map<String, Erasure> known = earlier.map.of(Erasure.FAMILY);

@@ -133,9 +133,10 @@ final class Copier {
         }
     }
 
-    /** From now on, {@link #deleteUnused} spares the objects that copied tables name. */
-    void watchUse() {
+    /** From now on, {@link #deleteUnused} spares those objects, and the ones that copied tables name. */
+    void watchUse(List<FileRef> spared) {
         used.clear();
+        spared.forEach(object -> used.add(BackupFolder.objectOf(object)));
     }
 
     void deleteUnused(List<String> objects) throws IOException {

@@ -9,6 +9,7 @@ import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,11 @@ public final class Follower {
     private static final int PAUSE_PER_AUDIT_TIME = 5;
 
     private static final Duration LONGEST_AUDIT_PAUSE = Duration.ofSeconds(30);
+
+    /** A target that keeps failing may only be full. */
+    private static final int FAILURES_BEFORE_TIDYING = 3;
+
+    private static final int ROUNDS_PER_TIDYING = 30;
 
     /** Hears how it goes, on the follower's thread. */
     public interface Listener {
@@ -51,6 +57,7 @@ public final class Follower {
     private final Upkeep upkeep;
     private final Listener listener;
     private @Nullable Chain chain;
+    private long failedSaves;
     private long auditDueNanos = System.nanoTime();
 
     /** Files of abandoned chains that can't be read, and so would keep a recovery from knowing which point is the newest. */
@@ -116,11 +123,17 @@ public final class Follower {
             upkeep.abandon();
         }
         List<String> lacked = chain == null ? List.of() : chain.damaged();
-        Chain current = chain;
-        if (current == null || !extend(current)) {
-            current = begin();
-            chain = current;
+        Chain current;
+        try {
+            current = save();
+        } catch (IOException | UncheckedIOException failure) {
+            if (chain != null && ++failedSaves % ROUNDS_PER_TIDYING != FAILURES_BEFORE_TIDYING) {
+                throw failure;
+            }
+            upkeep.makeRoom(new Contents(cluster, map.read()), chain == null ? List.of() : chain.pendingObjects());
+            current = save();
         }
+        failedSaves = 0;
         if (!current.damaged().equals(lacked)) {
             listener.lacks(current.damaged());
         }
@@ -137,6 +150,13 @@ public final class Follower {
         }
         upkeep.finish(current);
         upkeep.beginIfDue(current);
+    }
+
+    private Chain save() throws IOException {
+        if (chain == null || !extend(chain)) {
+            chain = begin();
+        }
+        return chain;
     }
 
     /** Throws unless the newest point can be recovered. */

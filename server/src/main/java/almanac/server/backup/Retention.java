@@ -65,10 +65,10 @@ final class Retention {
      * Of chained files, those of the newest point, and of one point from each of the last hours. An hour in which nothing
      * changed has the point that was then the newest.
      *
-     * @param steadyMillisAt the cluster's own time at a point. It has to agree that an hour is past, since the clock may have jumped
+     * @param ageMillisOf by the cluster's own time. That has to agree that an hour is past, since the clock may have jumped
      */
     static Set<Link> kept(
-            Collection<Link> all, Link newest, long nowMillis, int hours, ToLongFunction<Link> steadyMillisAt) {
+            Collection<Link> all, Link newest, long nowMillis, int hours, ToLongFunction<Link> ageMillisOf) {
         NavigableMap<Long, List<Link>> byHour = new TreeMap<>();
         // A step behind a gap can't stand for its hour.
         Link.recoverable(all).stream()
@@ -77,10 +77,9 @@ final class Retention {
                         .add(link));
         long first = hourOf(nowMillis) - hours + 1;
         Set<Link> kept = new HashSet<>(newest.madeOf(all));
-        long steadyNowMillis = steadyMillisAt.applyAsLong(newest);
         byHour.forEach((hour, links) -> {
             Link point = cheapest(links);
-            long ageMillis = steadyNowMillis - steadyMillisAt.applyAsLong(point);
+            long ageMillis = ageMillisOf.applyAsLong(point);
             boolean isPast = hour > hourOf(nowMillis)
                     ? ageMillis >= hours * HOUR_MILLIS
                     : hour < first && ageMillis + STEADY_SLACK_MILLIS >= (hours - 1) * HOUR_MILLIS;

@@ -3,12 +3,15 @@ package almanac.server.backup;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Horizon;
+import almanac.format.keyed.FileRef;
 import almanac.server.s3.Bucket;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +42,11 @@ final class Upkeep {
     /** A chain's latest full backup, and what the chain had {@linkplain Chain#writtenBytes written} up to its point. */
     private record Full(Link link, long bytes, long writtenBytes) {}
 
-    private record Done(Full full, List<String> expired, List<String> needlessObjects) {}
+    private record Needless(List<String> files, List<String> objects) {}
+
+    private record Done(Full full, Needless needless) {}
+
+    private record Now(long wallMillis, long steadyMillis) {}
 
     private final BackupFolder folder;
     private final Copier copier;
@@ -76,9 +83,8 @@ final class Upkeep {
         tidiedHour = Long.MIN_VALUE;
         Done done = ended.join();
         full = done.full();
-        if (chain.flawsWithout(done.expired()).isEmpty()) {
-            folder.deleteNow(done.expired());
-            copier.deleteUnused(done.needlessObjects());
+        if (chain.flawsWithout(done.needless().files()).isEmpty()) {
+            delete(done.needless());
             tidiedHour = hour;
         }
         retryNanos = System.nanoTime();
@@ -120,18 +126,59 @@ final class Upkeep {
             long writtenBytes = chain.writtenBytes();
             Lineage lineage = chain.lineage();
             List<String> damaged = chain.damaged();
-            copier.watchUse();
+            Now now = new Now(nowMillis, chain.steadyMillis());
+            copier.watchUse(List.of());
             running = CompletableFuture.supplyAsync(
                     () -> {
                         try {
                             Full latest = merges ? new Full(newest.asFull(), merge(newest), writtenBytes) : last;
-                            return thin(latest, newest, lineage, damaged, nowMillis);
+                            return new Done(latest, thin(newest, lineage, damaged, now));
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }
                     },
                     task -> Thread.ofPlatform().name("backup-upkeep").daemon().start(task));
         }
+    }
+
+    /**
+     * Tidies at once around the folder's newest point, for a target that takes no further one and may be full.
+     *
+     * @param spared objects that no file names yet
+     */
+    void makeRoom(Contents cluster, List<FileRef> spared) throws IOException {
+        abandon();
+        Link newest = Shelf.of(folder).entries().stream()
+                .filter(entry -> cluster.lineage().follows(entry.lineage()))
+                .sorted(Comparator.comparingLong(Shelf.Entry::revision).reversed())
+                .flatMap(entry -> Link.named(entry.file()).stream())
+                .findFirst()
+                .orElse(null);
+        if (newest == null) {
+            return;
+        }
+        try {
+            if (!folder.files().contains(newest.asFull().name())) {
+                merge(newest);
+            }
+        } catch (IOException | UncheckedIOException _) {
+            // What has had its time can go without that.
+        }
+        copier.watchUse(spared);
+        try (Moment moment = Moment.of(folder, newest.name())) {
+            List<FileRef> objects = new ArrayList<>();
+            moment.forEachTable(table -> objects.addAll(table.objects()));
+            Now now = new Now(System.currentTimeMillis(), cluster.steadyMillis());
+            Needless needless = thin(newest, cluster.lineage(), moment.header().damaged(), now);
+            if (audit.of(newest.name(), objects, needless.files()).isEmpty()) {
+                delete(needless);
+            }
+        }
+    }
+
+    private void delete(Needless needless) throws IOException {
+        folder.deleteNow(needless.files());
+        copier.deleteUnused(needless.objects());
     }
 
     /** Returns the bytes of the full backup. */
@@ -144,8 +191,7 @@ final class Upkeep {
     }
 
     /** Finds the files that have had their time, and the objects that no other names. */
-    private Done thin(Full latest, Link newest, Lineage lineage, List<String> damaged, long nowMillis)
-            throws IOException {
+    private Needless thin(Link newest, Lineage lineage, List<String> damaged, Now now) throws IOException {
         List<String> files = folder.files();
         List<Link> links = BackupFolder.linksAmong(files);
         Set<String> ownChains = new HashSet<>(Set.of(newest.chain()));
@@ -166,7 +212,7 @@ final class Upkeep {
                 .filter(link -> ownChains.contains(link.chain()))
                 .filter(link -> !link.chain().equals(newest.chain()) || link.number() <= newest.number())
                 .toList();
-        Set<Link> kept = keptAmong(own, newest, nowMillis);
+        Set<Link> kept = keptAmong(own, newest, now);
         // From the end, so that an interruption leaves no step without those before it.
         Set<String> going = own.stream()
                 .filter(link -> !kept.contains(link))
@@ -180,7 +226,7 @@ final class Upkeep {
                 .filter(file -> !going.contains(file))
                 .gather(mapConcurrent(FILES_AT_ONCE, this::objectsOf))
                 .forEach(needed::addAll);
-        return new Done(latest, List.copyOf(going), folder.objectsBeside(needed));
+        return new Needless(List.copyOf(going), folder.objectsBeside(needed));
     }
 
     /** Empty if the file is damaged or of a later release. Another of its chain may tell. */
@@ -195,10 +241,15 @@ final class Upkeep {
     }
 
     /** A file that is damaged goes, with the steps that rest on it, and its hour gets another point. */
-    private Set<Link> keptAmong(List<Link> own, Link newest, long nowMillis) {
+    private Set<Link> keptAmong(List<Link> own, Link newest, Now now) {
         Set<Link> candidates = new HashSet<>(own);
         while (!newest.madeOf(candidates).isEmpty()) {
-            Set<Link> kept = Retention.kept(candidates, newest, nowMillis, hours, link -> steadyMillisAt(link, own));
+            Set<Link> kept = Retention.kept(
+                    candidates,
+                    newest,
+                    now.wallMillis(),
+                    hours,
+                    link -> now.steadyMillis() - steadyMillisAt(link, own));
             List<Link> damaged = kept.stream()
                     .gather(mapConcurrent(
                             FILES_AT_ONCE, link -> Optional.of(link).filter(this::isDamaged)))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,10 @@ public final class Bucket implements Closeable {
     public Bucket(Map<String, String> settings, Map<String, String> environment) {
         this.settings = S3Settings.ofAnyBucket(settings, environment);
         this.client = this.settings.client(CONNECTIONS, Duration.ofSeconds(30));
+    }
+
+    public URI endpoint() {
+        return settings.endpoint();
     }
 
     public String locate(String name) {

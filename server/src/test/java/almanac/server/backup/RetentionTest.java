@@ -66,7 +66,7 @@ class RetentionTest {
             Link newest = new Link(now, CHAIN, hour, true);
             folder.add(newest);
 
-            folder.retainAll(Retention.kept(folder, newest, now, 4, link -> link.number() * HOUR));
+            folder.retainAll(Retention.kept(folder, newest, now, 4, link -> (newest.number() - link.number()) * HOUR));
 
             long present = hour;
             assertThat(folder)
@@ -122,8 +122,7 @@ class RetentionTest {
     }
 
     private static Set<Link> kept(List<Link> all, Link newest, long nowMillis, int hours) {
-        return Retention.kept(
-                all, newest, nowMillis, hours, link -> link.equals(newest) ? nowMillis : link.wallMillis());
+        return Retention.kept(all, newest, nowMillis, hours, link -> nowMillis - link.wallMillis());
     }
 
     private static List<Long> currentIn(long hour, List<Link> ever) {
