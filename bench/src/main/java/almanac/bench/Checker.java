@@ -9,10 +9,14 @@ final class Checker {
 
     private static final int MOST_WAITING = 4_000_000;
 
+    /** One late acknowledgement holds up the head of the queue, so all of it is looked through after so many more. */
+    static final int SWEEP_EVERY = 500_000;
+
     private record Answer(int table, int copy, int key, long version, long row) {}
 
     private final Model model;
     private final Queue<Answer> waiting = new ArrayDeque<>();
+    private int addedSinceSweep;
 
     Checker(Model model) {
         this.model = model;
@@ -55,6 +59,13 @@ final class Checker {
 
     /** Checks the waiting answers whose acknowledgements have come. */
     void catchUp() {
+        if (addedSinceSweep >= SWEEP_EVERY) {
+            for (int left = waiting.size(); left > 0; left--) {
+                Answer answer = waiting.remove();
+                differs(answer, expected(answer));
+            }
+            addedSinceSweep = 0;
+        }
         while (!waiting.isEmpty() && expected(waiting.element()) != TableModel.UNDECIDED) {
             judge(waiting.remove());
         }
@@ -74,6 +85,7 @@ final class Checker {
     private void differs(Answer answer, long expected) {
         if (expected == TableModel.UNDECIDED && waiting.size() < MOST_WAITING) {
             waiting.add(answer);
+            addedSinceSweep++;
         } else {
             judge(answer);
         }

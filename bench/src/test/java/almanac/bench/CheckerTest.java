@@ -179,6 +179,22 @@ class CheckerTest {
     }
 
     @Test
+    void answersDoNotPileUpBehindOneLateAcknowledgement() {
+        table.editSent(KEY + 1);
+        table.editSent(KEY);
+        checker.check(new Lookup(HOT, 0, new int[] {KEY + 1}, 0, 0, _ -> {}), 2, new long[] {Row.ABSENT});
+        for (int i = 0; i < Checker.SWEEP_EVERY; i++) {
+            answer(0, 0, 2, i == 7 ? oldRow : EDITED);
+        }
+        table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
+        checker.catchUp();
+        assertThat(kept).hasSize(1);
+        table.editCommitted(KEY + 1, EDITED, WHOLE_ROW, 2, 0);
+        checker.catchUp();
+        assertThat(kept).hasSize(2);
+    }
+
+    @Test
     void denyingATableThatWasAnsweredFromIsWrongAndARefusalIsNot() {
         Lookup lookup = new Lookup(HOT, 0, new int[] {KEY}, 0, 1, _ -> {});
         checker.checkError(lookup, "unavailable");
