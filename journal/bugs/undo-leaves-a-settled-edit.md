@@ -1,30 +1,36 @@
-# An undo leaves an edit settled that only the wrong file had agreed with
+# An undo left an edit settled that only the wrong file had agreed with
 
 Names: undo-leaves-a-settled-edit, r1-vcol-2
-State: open
+State: fixed
 
 ## Who found it
 
-The model that built undos over merges wrote it down as a limit. A tester, also a model, found the second case.
+The model that built undos over merges wrote it down as a limit. A tester, also a model, found the second case. A third model fixed it, and found the others.
 
 ## How it showed
 
-A wrong file has an edit's value, and a merge then brings a new one, which settles the edit. After the undo of the file the edit is gone. Without that file the merge would have clashed, and the edit stayed.
-The same happens if the wrong file begins the `settle_hours`, and merges with the edit's value complete them.
+A wrong file has an edit's value, and a merge then brings a new one, which settles the edit. After the undo of the file the edit was gone. Without that file the merge would have clashed, and the edit stayed.
+The same happened if the wrong file began the `settle_hours`, if it changed the value from before an agreement, or if the wrong upload was a merge.
+An undo could even settle an edit that was still held: one with an agreement that the first of two merges had broken.
 
 ## Cause
 
-An undo doesn't replay the merges. A trace has only the last merge that named a key, and the table only that merge's row.
+An undo didn't replay the merges. A trace had only the last merge that named a key, and the table only that merge's row. The reference model took the same shortcut.
 
 ## Fix
 
-Only the case that can be replayed exactly is mended: one merge has named the key since the undone file, and its terms let a clash stand. The edit then comes back and meets that merge's row.
-With several merges the bug is open. A wider rule [gave wrong answers](undo-revived-an-ended-edit.md). A whole fix needs each merge's row, terms and time for such a key, for as long as the undo lasts.
+A trace logs each merge's row, terms and time, for a key that has an entry or had one before the table's file. An undo has the returning edits meet those merges again, by the ordinary rule.
+An emptied entry stays while the undo of a merge could bring its edit back. The reference model replays whole merges, and knows nothing of traces. An earlier, wider rule without a log [gave wrong answers](undo-revived-an-ended-edit.md).
+
+Two limits remain, and the manual states them. Merges of earlier releases weren't logged. And one key's log keeps only its first and last 512 KiB, so that a slice of the trail fits in memory.
+After the first of those, an edit that the merges settled stays so unless the last logged merge agreed with it, and the rest meet only the last row.
 
 ## Cost
 
-A flag more in some traces.
+Traces have version 3. A merge stores its rows of edited keys a second time, for as long as the undo lasts; a series of equal rows takes four. It also looks its keys up in the edits from before the table's file.
+A settled edit's empty entry stays up to a day longer. None of this was timed.
 
 ## Test
 
-`FeedsTest.undoBringsBackAnEditThatAMergeSettledOnlySinceTheWrongFileAgreed` has the mended case. `undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith` and `undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile` are expected to fail.
+`UndoneTwinsTest` needs no model: it plays seeded histories with and without the wrong upload. `ReplayTest` has the gaps and old traces.
+`FeedsTest.undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith` and `undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile` were expected failures.

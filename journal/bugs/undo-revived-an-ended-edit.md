@@ -17,11 +17,11 @@ That fix revived any edit that the first merge had settled, whatever that merge'
 
 ## Fix
 
-An edit comes back only if a single merge named its key, under terms that let a clash stand. A trace must say so, and an old one never does.
+That rule was taken back. An undo now [replays the merges](undo-leaves-a-settled-edit.md), and brings back no edit that an old trace shows as settled.
 
 ## Cost
 
-The older bug is open again for keys that several merges have named.
+None of its own.
 
 ## Test
 

@@ -1,6 +1,5 @@
 package almanac.reference;
 
-import almanac.reference.Incoming.Earlier;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -8,84 +7,57 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What an undo starts from, if merges and repeats have come after the upload that it takes back. */
+/**
+ * What an undo starts from, if merges and repeats have come after the upload that it takes back. The edits from before that upload
+ * meet every one of the merges again, as if neither it nor the repeats had been sent.
+ */
 public final class LateUndo {
     /**
-     * One of those.
+     * A merge or a repeat.
      *
      * @param named by a merge. Null for a repeat
      */
-    public record Later(
-            @Nullable Predicate<String> named,
-            Map<String, Edited> before,
-            Map<String, Edited> after,
-            Map<String, Set<String>> settled) {
-        /** @param names the new name of each column that gets one */
-        public Later renamed(Map<String, String> names) {
-            UnaryOperator<Map<String, Edited>> rename = edits -> {
-                Map<String, Edited> all = new TreeMap<>(edits);
-                all.replaceAll((_, held) -> held.renamed(names));
-                return all;
-            };
-            Map<String, Set<String>> places = new TreeMap<>(settled);
-            places.replaceAll((_, old) ->
-                    old.stream().map(name -> names.getOrDefault(name, name)).collect(Collectors.toSet()));
-            return new Later(named, rename.apply(before), rename.apply(after), places);
-        }
-    }
+    public record Later(@Nullable Predicate<String> named, Map<String, Edited> before, Meeting meeting) {}
 
     private final long undone;
+    private final List<Later> uploads;
+    private final Map<String, String> renames;
     private final Predicate<String> isMerged;
     private final Map<String, Edited> present;
     private final Map<String, Edited> returning;
 
     /**
      * @param undone the upload's version
-     * @param broughtFile whether it was a replace or a restore
      * @param earlier the edits just before it
-     * @param now the edits as they are. All have their columns under the names that come back
+     * @param now the edits as they are. Both have their columns under the names that come back
+     * @param renames those names, for the columns of the later uploads
      */
     public LateUndo(
             long undone,
-            boolean broughtFile,
             Map<String, Edited> earlier,
             List<Later> uploads,
-            Map<String, Edited> now) {
+            Map<String, Edited> now,
+            Map<String, String> renames) {
         this.undone = undone;
+        this.uploads = uploads;
+        this.renames = renames;
         isMerged = key -> uploads.stream()
                 .anyMatch(upload -> upload.named() != null && upload.named().test(key));
         present = new TreeMap<>(now);
         returning = new TreeMap<>(earlier);
-        Predicate<String> isMergedOnce = key -> uploads.stream()
-                        .filter(upload ->
-                                upload.named() != null && upload.named().test(key))
-                        .count()
-                == 1;
         for (Later upload : uploads) {
-
             upload.before()
                     .forEach((key, held) -> held.places().forEach((name, place) -> {
-                        Place was = earlier.getOrDefault(key, Edited.not(null))
-                                .places()
-                                .get(name);
-                        // Then only the undone upload, or a repeat of it, can have agreed with it.
-                        // Like the product, this gives up on a key that several merges have named.
-                        boolean owesItsEnd = broughtFile
-                                && was != null
-                                && was.version() == place.version()
-                                && was.agreedMillis() == null
-                                && isMergedOnce.test(key)
-                                && upload.settled().getOrDefault(key, Set.of()).contains(name);
-                        if (!owesItsEnd
-                                && !upload.after()
-                                        .getOrDefault(key, Edited.not(null))
-                                        .places()
-                                        .containsKey(name)) {
-                            ended(key, name, place, upload.named() != null);
+                        Edited after = upload.meeting().edits().getOrDefault(key, Edited.not(null));
+                        if (!after.places().containsKey(name)) {
+                            boolean settled = upload.meeting()
+                                    .settled()
+                                    .getOrDefault(key, Set.of())
+                                    .contains(name);
+                            ended(key, renames.getOrDefault(name, name), place, settled);
                         }
                     }));
         }
@@ -96,14 +68,28 @@ public final class LateUndo {
         return present;
     }
 
-    /** The earlier edits that come back, once they have met the merges' rows in that file. */
-    public Map<String, Edited> returning(Collection<String> columns, Incoming.Rows merged, long nowMillis) {
-        Incoming asOneMerge = new Incoming(
-                columns, merged, undone, new Incoming.Upload(Earlier.EDIT_WINS, nowMillis, Long.MAX_VALUE));
-        return new Meeting(returning, asOneMerge, isMerged).edits();
+    /** The earlier edits that come back, once they have met the merges. */
+    public Map<String, Edited> returning(Collection<String> columns) {
+        Map<String, Edited> edits = returning;
+        for (Later upload : uploads) {
+            Incoming sent = upload.meeting().incoming();
+            Incoming.Rows rows = key -> inColumns(sent.file().row(key), columns);
+            if (upload.named() != null) {
+                edits = new Meeting(edits, new Incoming(columns, rows, sent.base(), sent.way()), upload.named())
+                        .edits();
+            }
+        }
+        return edits;
     }
 
-    private void ended(String key, String name, Place place, boolean byMerge) {
+    private @Nullable Map<String, String> inColumns(@Nullable Map<String, String> merged, Collection<String> columns) {
+        Map<String, String> row = Edited.not(merged).renamed(renames).row();
+        return row == null
+                ? null
+                : columns.stream().collect(Collectors.toMap(column -> column, column -> row.getOrDefault(column, "")));
+    }
+
+    private void ended(String key, String name, Place place, boolean settled) {
         boolean isLater = place.version() > undone;
         if (!isMerged.test(key)) {
             present.computeIfPresent(key, (_, now) -> {
@@ -112,7 +98,7 @@ public final class LateUndo {
                         place.version() >= now.replacedAt() && (held == null || held.version() < place.version());
                 return isLater && isLast ? with(now, places -> places.put(name, place)) : now;
             });
-        } else if (byMerge || isLater) {
+        } else if (!settled || isLater) {
             returning.computeIfPresent(key, (_, was) -> {
                 boolean endsAll = isLater && (name.equals(Place.ROW) || was.isDeletion());
                 return with(was, places -> places.keySet().removeIf(each -> endsAll || each.equals(name)));

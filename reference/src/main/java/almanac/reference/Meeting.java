@@ -41,9 +41,7 @@ public final class Meeting {
             }
             KeyMeeting meeting = new KeyMeeting(key, edited, incoming);
             edits.put(key, meeting.result);
-            if (incoming.way() instanceof Upload upload && upload.earlier() != Earlier.FILE_WINS) {
-                settled.put(key, meeting.settled.keySet());
-            }
+            settled.put(key, meeting.settled.keySet());
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
             meeting.openCounts.forEach(count -> keys(open, count).add(key));
@@ -65,8 +63,12 @@ public final class Meeting {
         return Collections.unmodifiableMap(all);
     }
 
-    /** By key, the places whose edits settle, and would have stayed as clashes without their agreement. */
-    public Map<String, Set<String>> settled() {
+    Incoming incoming() {
+        return incoming;
+    }
+
+    /** By key, the places whose edits settle. */
+    Map<String, Set<String>> settled() {
         return Collections.unmodifiableMap(settled);
     }
 

@@ -87,17 +87,9 @@ record Merge(Model model, Request request, long base, long before) {
         edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
         DataFile file = file();
         if (request instanceof Request.Undo) {
-            List<LateUndo.Later> later = model.mergesAndRepeatsBetween(base, before).stream()
-                    .map(upload -> upload.renamed(renames()))
-                    .toList();
-            Model.Kind undone = model.erasBetween(base - 1, base).get(base);
             LateUndo undo = new LateUndo(
-                    base,
-                    undone == Model.Kind.REPLACE || undone == Model.Kind.RESTORE,
-                    model.edits(source()),
-                    later,
-                    edits);
-            Incoming.Way back = new Incoming.Restore(undo.returning(file.columns(), file::row, 0));
+                    base, model.edits(source()), model.mergesAndRepeatsBetween(base, before), edits, renames());
+            Incoming.Way back = new Incoming.Restore(undo.returning(file.columns()));
             return new Meeting(undo.present(), new Incoming(file.columns(), file::row, base, back));
         }
         Incoming.Way way = request instanceof Request.Upload upload

@@ -56,11 +56,7 @@ final class Replacement {
         if (carriesOn) {
             model.noteForUndo(
                     write.version(),
-                    new LateUndo.Later(
-                            merge.isMerge() ? file::names : null,
-                            model.edits(merge.before()),
-                            meeting.edits(),
-                            meeting.settled()));
+                    new LateUndo.Later(merge.isMerge() ? file::names : null, model.edits(merge.before()), meeting));
         }
         if (!model.erasBetween(merge.base(), merge.before()).isEmpty()) {
             report.saw("commits that met other uploads: " + kind);

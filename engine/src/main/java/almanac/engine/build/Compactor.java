@@ -17,7 +17,9 @@ import almanac.engine.protocol.MergeRuns;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.Writes;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
+import almanac.engine.storage.Nearby;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Key;
@@ -29,6 +31,7 @@ import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.rule.Notes;
+import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.Collections;
@@ -40,6 +43,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges runs that are too large for a committer, away from the edit path. */
@@ -219,13 +224,14 @@ public final class Compactor {
 
     /**
      * Keys whose edits have all ended long ago. In the oldest run, their entries hide nothing. One with a note that
-     * outlasts edits keeps its entry, so that the next upload meets the key and ends that note.
+     * outlasts edits keeps its entry, so that the next upload meets the key and ends that note. So does one whose
+     * edit the undo of a merge may still bring back, so that its merges are logged.
      */
     private Set<Key> needlessClears(Table table, List<Layer> layers, Slice slice, long through) {
         if (through == 0) {
             return Set.of();
         }
-        return ClearedKeys.needless(
+        Set<Key> needless = ClearedKeys.needless(
                 node,
                 table,
                 layers,
@@ -233,6 +239,29 @@ public final class Compactor {
                 through,
                 (noted, cellCount) ->
                         Notes.areOfErasedRow(noted, cellCount) || Notes.haveLastingValue(noted, cellCount));
+        if (needless.isEmpty()) {
+            return needless;
+        }
+        long oldest = history.oldestCommit(table);
+        List<Key> keys = node.compute(() -> needless.stream().sorted().toList());
+        try {
+            List<Trace> traces = Traces.of(
+                    node,
+                    node.slices(table.hash(), Nearby.NONE, Lane.BULK),
+                    table.lineage().trail().after(oldest - 1),
+                    slice,
+                    keys);
+            return node.compute(() -> IntStream.range(0, keys.size())
+                    .filter(index -> traces.get(index).endedAt() < oldest)
+                    .mapToObj(keys::get)
+                    .collect(Collectors.toSet()));
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            // A lost trail must not hold up the edits.
+            return Set.of();
+        }
     }
 
     /** Opens a claim only if the output needs objects of its own. It pins what is read, since such a merge may outlast the history. */

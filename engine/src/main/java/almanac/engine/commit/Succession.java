@@ -44,10 +44,9 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
         long version = draft.nextVersion();
         Lineage was = table.lineage();
         Merged merged = work.replacement().merged();
-        // The endings come first, so that they still show whether an earlier merge named their keys.
+        // The rounds' traces come last, since they have the terms on which the edits were met.
         List<Run> traces = Stream.concat(
-                        work.rebased().endings().traces().stream(),
-                        Stream.ofNullable(merged).map(Merged::traces))
+                        Stream.ofNullable(merged).map(Merged::traces), work.rebased().endings().traces().stream())
                 .toList();
         if (merged != null && !table.exists()) {
             return draft.nextBase(content).with(was.began(tenure(version, 1)).merged(version, traces));

@@ -97,7 +97,8 @@ public final class Traces {
                     node.compute(() -> {
                         IntStream.range(0, keys.size())
                                 .forEach(index -> records.add(
-                                        keys.get(index), traces.get(index).encode()));
+                                        keys.get(index),
+                                        traces.get(index).loggedAfter(version).encode()));
                         return true;
                     });
                 }

@@ -80,12 +80,15 @@ final class LaterMerges {
         if (bytes > mostBytes) {
             throw new TooWideException();
         }
+        // An undo reads the whole log of each key that has changed.
+        List<Run> read =
+                isUndo ? table.lineage().trail().after(was.rebased().terms().base() - 1) : trail;
         int bits = Math.max(
-                Traces.sliceBits(node, trail),
+                Traces.sliceBits(node, read),
                 Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / AT_ONCE));
         long heldBytes =
-                Workspace.PARTITION_COPIES * (bytes >> partitionBits) + Traces.HEAP_FACTOR * (Run.bytes(trail) >> bits);
+                Workspace.PARTITION_COPIES * (bytes >> partitionBits) + Traces.HEAP_FACTOR * (Run.bytes(read) >> bits);
         Supplier<RunWriter> writers = () -> new RunWriter(node, objects, table.hash(), partitionBits);
         Output<RunWriter> runs =
                 new Output<>(writers.get().ofDifference(true), writers.get(), writers.get(), writers.get());

@@ -7,12 +7,12 @@ import almanac.engine.core.Problem;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.RunBuffer;
-import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.rule.RebaseRule;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.Table;
+import java.util.List;
 
 /** Has the entries of one partition meet an upload, in key order, and gathers what is to be written. One thread at a time. */
 final class Meetings {
@@ -77,6 +77,9 @@ final class Meetings {
 
     private void holdOne(Batch batch) {
         if (isLeftByReplace(batch.entry)) {
+            if (mode != Round.Mode.RETRACT) {
+                trace(batch, List.of());
+            }
             if (mode == Round.Mode.AGAIN) {
                 putBack(batch);
             }
@@ -88,13 +91,13 @@ final class Meetings {
         }
         check(batch, batch.meet(rule));
         count(rule, 1);
-        if (leavesTraces && rule.changesEntry()) {
-            trace(batch);
+        if (leavesTraces) {
+            trace(batch, rule.changesEntry() ? ended(batch) : List.of());
         }
         boolean corrects = mode == Round.Mode.CORRECT;
         boolean hidesAll = mode == Round.Mode.AGAIN;
-        boolean writesEntry =
-                hidesAll || writesEntry(rule) || (leavesTraces && !keepsRuns && isNeededByUndo(batch.entry));
+        // Even an entry that holds nothing tells an undo that its key was edited, and has merges of that key logged.
+        boolean writesEntry = hidesAll || writesEntry(rule) || (leavesTraces && !keepsRuns);
         boolean writesNotes = hidesAll || writesNotes(rule, batch);
         boolean outranks = hidesAll || rule.outranksRestoredNotes();
         boolean lists = hidesAll || rule.isCounted();
@@ -136,14 +139,18 @@ final class Meetings {
         listing.hide(batch);
     }
 
-    /** What a repeat settles from before its tenure comes back with an undo anyway. */
-    private void trace(Batch batch) {
+    private List<Trace.Ended> ended(Batch batch) {
         int cellCount = replacement.schema().cellCount();
-        boolean isMerge = replacement.merged() != null;
         Entry before = batch.entry.toValue().entry(cellCount, batch.old.toRow(cellCount));
-        Value trace = Trace.ofMeeting(rule, before, isMerge ? 0 : tenure, isMerge);
-        if (trace != null) {
-            add(traces, batch, ValueAt.of(trace));
+        return Trace.endedBy(rule, before, replacement.merged() != null);
+    }
+
+    private void trace(Batch batch, List<Trace.Ended> ended) {
+        if (replacement.merged() != null) {
+            byte[] cells = batch.fresh.isRow() ? batch.fresh.toValue().bytes() : null;
+            add(traces, batch, ValueAt.of(Trace.ofMerge(terms, cells, ended)));
+        } else if (!ended.isEmpty()) {
+            add(traces, batch, ValueAt.of(Trace.ofRepeat(ended)));
         }
     }
 
@@ -154,11 +161,6 @@ final class Meetings {
                 && editedAt > terms.base()
                 && editedAt < tenure
                 && entry.toValue().holdsNothing();
-    }
-
-    /** Even one that holds nothing tells that its key was edited after the upload that began the tenure. */
-    private boolean isNeededByUndo(ValueAt entry) {
-        return EntryBytes.versionAt(entry.bytes, entry.from) > tenure;
     }
 
     private void add(RunBuffer run, Batch batch, ValueAt value) {

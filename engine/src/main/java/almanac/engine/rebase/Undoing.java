@@ -5,14 +5,12 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.node.Node;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
-import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
-import almanac.format.keyed.ValueAt;
 import almanac.format.keyed.Values;
 import almanac.format.rule.Notes;
-import almanac.format.rule.RebaseRule;
+import almanac.format.rule.Replay;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
@@ -25,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an undo from taking back what came after its upload. An edit that a repeat has settled is held again, since the file that
- * had its value goes. An edit that a merge has ended stays so, since the merge's row stays,
- * but for the case that {@link Trace#leftOf} names. Tasks only.
+ * had its value goes. The edits from before that upload meet the merges again, in a {@link Replay}. Tasks only.
  */
 final class Undoing {
     private final Node node;
@@ -70,7 +67,7 @@ final class Undoing {
         return keys.where(isNamed);
     }
 
-    /** The edits that come back meet the merges' rows as they would one merge under the default options, which ends none by time. */
+    /** The edits that come back meet the merges, whose last rows are given. */
     void meet(SomeKeys named, List<byte @Nullable []> merged) {
         Values all = named.find(Run.layers(Overlaid.beneath(replacement.carried(), overlaid.carried())));
         int[] positions = IntStream.range(0, merged.size()).filter(all::has).toArray();
@@ -85,45 +82,22 @@ final class Undoing {
         FileLayer file = replacement.file();
         List<byte @Nullable []> rows =
                 keys.rowsIn(file.withDifferences(Overlaid.beneath(file.differences(), overlaid.differences())));
-        RebaseRule rule = standing(Long.MAX_VALUE / 2);
-        // Its own file again settles at once just the places that it had agreed with.
-        RebaseRule again = standing(0);
-        boolean broughtFile = keys.table().lineage().tenure().version() == terms.base();
-        int[] back = new int[sources.length];
-        IntStream.range(0, sources.length).forEach(cell -> back[sources[cell]] = cell);
+        Replay replay = new Replay(replacement.schema(), replacement.presumed(), terms, sources);
         node.compute(() -> {
-            ValueAt none = new ValueAt();
             for (int index = 0; index < positions.length; index++) {
-                Row row = Row.decode(rows.get(index), tableCells);
-                Entry restored = requireNonNull(all.get(positions[index])).entry(tableCells, row);
+                Replay.State restored = new Replay.State(
+                        requireNonNull(all.get(positions[index])),
+                        notes.get(index),
+                        Row.decode(rows.get(index), tableCells));
                 Value stored = held.get(index);
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
-                ValueAt own = at(rows.get(index));
-                again.meet(ValueAt.of(restored.encode()), ValueAt.of(notes.get(index)), own, own, none, none);
-                Entry unagreed =
-                        broughtFile ? again.entry().toValue().entry(tableCells, row) : Entry.clear(0, tableCells);
-                Entry left = traces.get(index)
-                        .leftOf(restored.moved(back), unagreed.moved(back), terms.base(), now)
-                        .moved(sources);
-                rule.meet(
-                        ValueAt.of(left.encode()),
-                        ValueAt.of(notes.get(index)),
-                        at(rows.get(index)),
-                        at(merged.get(positions[index])),
-                        none,
-                        none);
-                out.entries().add(keys.list().get(index), rule.entry().toValue());
-                out.notes().add(keys.list().get(index), rule.notes().toValue());
+                Replay.State left = replay.of(
+                        restored, traces.get(index), now, Row.decode(merged.get(positions[index]), tableCells));
+                out.entries().add(keys.list().get(index), left.entry());
+                out.notes().add(keys.list().get(index), requireNonNull(left.notes()));
             }
             return true;
         });
-    }
-
-    private RebaseRule standing(long settleMillis) {
-        Terms standing =
-                new Terms(terms.base(), Terms.Earlier.STAND, Terms.OnClash.EDIT, settleMillis, terms.nowMillis());
-        return new RebaseRule(
-                replacement.schema(), replacement.schema(), standing, replacement.presumed(), replacement.presumed());
     }
 
     /** How many of them a purge had taken out of the file that comes back. */
@@ -133,9 +107,5 @@ final class Undoing {
                 .mapToObj(notes::get)
                 .filter(noted -> noted != null && Notes.areOfErasedRow(noted, tableCells))
                 .count();
-    }
-
-    private static ValueAt at(byte @Nullable [] row) {
-        return ValueAt.of(row == null ? null : new Value(Layer.Kind.BASE, row));
     }
 }

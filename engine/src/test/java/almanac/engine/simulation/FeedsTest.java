@@ -14,7 +14,6 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Table;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -251,13 +250,11 @@ class FeedsTest {
     }
 
     @Test
-    @KnownBug("undo-leaves-a-settled-edit")
     void undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith() {
         assertThat(rowsAfter("13 14", true)).isEqualTo(rowsAfter("13 14", false));
     }
 
     @Test
-    @KnownBug("r1-vcol-2")
     void undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile() {
         Scene.small(scene -> {
             scene.replace("", "id,a", "k,12");

@@ -259,15 +259,9 @@ final class Ledger {
         }
         incoming = merges == 0 ? sent : meanwhile.into(sent, renames);
         if (ask.isUndo() && !meanwhile.hasRivalOf(ask)) {
-            LateUndo undo = meanwhile.undo(
-                    base,
-                    stepOf(base).replaced() != null && stepOf(base).replaced().beginsTenure(),
-                    sent,
-                    table,
-                    renames);
+            LateUndo undo = meanwhile.undo(base, sent, table, renames);
             table = table.with(undo.present());
-            incoming =
-                    incoming.with(undo.returning(incoming.columns(), incoming.file()::get, cluster.world.nowMillis()));
+            incoming = incoming.with(undo.returning(incoming.columns()));
         }
         if (ask.isMerge()) {
             table = meanwhile.withoutKeysEmptiedBeforeAReplace(table);

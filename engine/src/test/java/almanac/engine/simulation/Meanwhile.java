@@ -54,17 +54,12 @@ record Meanwhile(List<Ledger.Step> steps) {
                 0, incoming.key(), incoming.columns(), file, file, incoming.endsLines(), incoming.edited(), 0, erased);
     }
 
-    LateUndo undo(long undone, boolean broughtFile, Model earlier, Model now, Map<String, String> renames) {
-
+    LateUndo undo(long undone, Model earlier, Model now, Map<String, String> renames) {
         List<LateUndo.Later> later = uploads()
                 .map(upload -> new LateUndo.Later(
-                                upload.isMerge ? upload.named : null,
-                                upload.before.edited(),
-                                upload.meeting.edits(),
-                                upload.meeting.settled())
-                        .renamed(renames))
+                        upload.isMerge ? upload.named : null, upload.before.edited(), upload.meeting))
                 .toList();
-        return new LateUndo(undone, broughtFile, earlier.edited(), later, now.edited());
+        return new LateUndo(undone, earlier.edited(), later, now.edited(), renames);
     }
 
     private Stream<Replaced> uploads() {

@@ -46,7 +46,7 @@ final class Scene {
     static final TableName TABLE = new TableName("acme", "prices");
 
     /** No file fits into a pack, and no merge into a commit. */
-    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000, 20);
+    static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000, 20);
 
     private static final Settings.Sizes NIGHTLY = new Settings.Sizes(100, 100, 2000, 4000, 3000, 3000, 20_000, 20);
 

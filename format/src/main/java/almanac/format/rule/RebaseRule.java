@@ -199,10 +199,6 @@ public final class RebaseRule {
         return false;
     }
 
-    boolean letsClashesStand() {
-        return terms.onClash() != Terms.OnClash.FILE;
-    }
-
     boolean ends(int place) {
         return (place == Notes.ROW ? verdicts.row : verdicts.cells[place]) == Verdict.ENDS;
     }

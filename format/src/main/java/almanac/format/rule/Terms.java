@@ -1,5 +1,8 @@
 package almanac.format.rule;
 
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+
 /**
  * The terms on which an upload meets a table's edits.
  *
@@ -24,5 +27,20 @@ public record Terms(long base, Earlier earlier, OnClash onClash, long settleMill
         EDIT,
         FILE,
         REFUSE
+    }
+
+    /** The enums are stored by position, so a new constant goes last. */
+    @SuppressWarnings("EnumOrdinal")
+    void encode(Encoder out) {
+        out.number(base)
+                .number(earlier.ordinal())
+                .number(onClash.ordinal())
+                .number(settleMillis)
+                .number(nowMillis);
+    }
+
+    static Terms decode(Decoder in) {
+        return new Terms(
+                in.number(), Earlier.values()[in.count()], OnClash.values()[in.count()], in.number(), in.number());
     }
 }

@@ -8,11 +8,14 @@ import almanac.format.keyed.Entry.Presence;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,77 +24,75 @@ import org.jspecify.annotations.Nullable;
  * What merges and repeats have done to one key. The rule itself never reads it.
  *
  * <pre>
- * 0, the newest version in it, or 0 if that is its run's; the age of {@code mergedAt} plus one, or 0;
- *     then the number of ended places, and for each its place and flags, its edit's version and the age of its end;
- *     then, unless all are false, for each of those its {@code mayReturn}. Release 0.3.0-preview wrote none of these
+ * the format's version; the newest version in it, or 0 if that is its run's; the age of {@code mergedAt} plus one, or 0;
+ *     the number of ended places, and for each its place and flags, its edit's version and the age of its end; then the log
  * </pre>
+ *
+ * Versions 1 and 2 begin with 0, and have no log.
  *
  * @param mergedAt the last merge that named the key, or 0
  * @param ended for each place, the last edit that one of them ended
  */
-public record Trace(long mergedAt, List<Ended> ended) {
-    public static final Trace NONE = new Trace(0, List.of());
+public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
+    public static final Trace NONE = new Trace(0, List.of(), MergeLog.EMPTY);
+
+    private static final int FORMAT_VERSION = 3;
 
     /** Stands for the version of the upload that is under way. */
     private static final long PENDING = Long.MAX_VALUE;
 
     /** Of a key that a merge names. */
-    public static final Value NAMED = new Trace(PENDING, List.of()).encode();
+    public static final Value NAMED = new Trace(PENDING, List.of(), MergeLog.EMPTY).encode();
 
     private static final int DELETION = 1;
     private static final int BY_MERGE = 2;
     private static final int SETTLED = 4;
     private static final int FLAG_BITS = 3;
 
-    /**
-     * @param version that of the edit
-     * @param mayReturn whether it was settled by the first merge of the tenure to name its key, under terms that let a clash stand
-     */
-    public record Ended(
-            int place,
-            long version,
-            long endedAt,
-            boolean isDeletion,
-            boolean byMerge,
-            boolean settled,
-            boolean mayReturn) {
-        private Ended returning(boolean may) {
-            return new Ended(place, version, endedAt, isDeletion, byMerge, settled, may);
-        }
+    /** @param version that of the edit */
+    public record Ended(int place, long version, long endedAt, boolean isDeletion, boolean byMerge, boolean settled) {}
 
-        private Ended after(long mergedAt) {
-            return mergedAt > 0 && mergedAt < endedAt ? returning(false) : this;
-        }
+    /** Of a key whose edits an undo may bring back. {@code cells} are its row in the merge, or null. */
+    public static Value ofMerge(Terms terms, byte @Nullable [] cells, List<Ended> ended) {
+        return new Trace(PENDING, ended, new MergeLog(List.of(new MergeLog.Merge(PENDING, terms, cells)))).encode();
     }
 
-    /** Of the edits after a version that the rule's last meeting took from an entry. Null if there are none. */
-    public static @Nullable Value ofMeeting(RebaseRule rule, Entry before, long after, boolean isMerge) {
+    public static Value ofRepeat(List<Ended> ended) {
+        return new Trace(0, ended, MergeLog.EMPTY).encode();
+    }
+
+    /** The edits that the rule's last meeting took from an entry. */
+    public static List<Ended> endedBy(RebaseRule rule, Entry before, boolean isMerge) {
         Entry left = rule.entry().toValue().entry(before.cells().length, null);
-        List<Ended> ended = IntStream.range(Notes.ROW, before.cells().length)
-                .filter(place -> heldSince(before, place) > after && heldSince(left, place) == 0)
+        return IntStream.range(Notes.ROW, before.cells().length)
+                .filter(place -> heldSince(before, place) > 0 && heldSince(left, place) == 0)
                 .mapToObj(place -> new Ended(
                         place,
                         heldSince(before, place),
                         PENDING,
                         before.presence() == Presence.ABSENT,
                         isMerge,
-                        !rule.ends(place),
-                        isMerge && !rule.ends(place) && rule.letsClashesStand()))
+                        !rule.ends(place)))
                 .toList();
-        return ended.isEmpty() ? null : new Trace(0, ended).encode();
     }
 
     /** An edit ends once. A later merge claims it too if one of its early rounds came before that end. */
     public Trace then(Trace later) {
         Map<Integer, Ended> byPlace = new TreeMap<>();
-        Stream.concat(ended.stream(), later.ended.stream().map(each -> each.after(mergedAt)))
+        Stream.concat(ended.stream(), later.ended.stream())
                 .forEach(each ->
                         byPlace.merge(each.place, each, (first, next) -> first.version >= next.version ? first : next));
-        return new Trace(Math.max(mergedAt, later.mergedAt), List.copyOf(byPlace.values()));
+        return new Trace(Math.max(mergedAt, later.mergedAt), List.copyOf(byPlace.values()), log.then(later.log));
     }
 
-    public long newest() {
-        return ended.stream().mapToLong(Ended::endedAt).reduce(mergedAt, Math::max);
+    /** Without the merges up to a version in its log. */
+    public Trace loggedAfter(long version) {
+        return new Trace(mergedAt, ended, log.after(version));
+    }
+
+    /** The last version that ended an edit, or 0. */
+    public long endedAt() {
+        return ended.stream().mapToLong(Ended::endedAt).max().orElse(0);
     }
 
     /** The edits after a version that have settled, as an entry with the values of that row. */
@@ -137,52 +138,63 @@ public record Trace(long mergedAt, List<Ended> ended) {
 
     /**
      * What an undo brings back of the entry from before the upload of version {@code undone}, for a key that a later merge has
-     * named. It lacks the edits that those merges ended, and those that gave way to a later edit which has ended too. Their values stay
-     * as copies, until the entry meets a file that has the row.
+     * named. It lacks the edits that those merges ended by their options, and those that gave way to a later edit which has ended too.
      *
-     * <p>An edit that only the undone file had agreed with comes back, if the merge that settled it is the only one to have named
-     * its key. What several merges would have made of it is not known, so then it stays ended.
-     *
-     * @param unagreed what {@code restored} holds without the places that its file agreed with. Nothing, unless that upload began the tenure
      * @param now the key's entry. An edit that it holds has not ended, whatever an early round of a merge made of that
-     *
      */
-    public Entry leftOf(Entry restored, Entry unagreed, long undone, Entry now) {
-        long[] versions = restored.cellVersions().clone();
-        byte[][] cells = restored.cells();
-        boolean holdsRow = true;
-        for (Ended edit : ended) {
-            boolean isLater = edit.version > undone;
-            // An early round of a merge may have ended an edit that another had taken over by the merge's commit.
-            boolean isRestored = edit.byMerge
-                    && heldSince(restored, edit.place) == edit.version
-                    && !(edit.mayReturn && edit.endedAt == mergedAt && heldSince(unagreed, edit.place) > 0);
-            if (edit.endedAt <= undone || !(isRestored || isLater) || heldSince(now, edit.place) == edit.version) {
-                continue;
-            }
-            if (isLater && (edit.place == Notes.ROW || restored.presence() == Presence.ABSENT)) {
-                return Entry.clear(restored.version(), cells.length);
-            }
-            if (edit.place == Notes.ROW) {
-                holdsRow = false;
-            } else {
-                versions[edit.place] = 0;
-            }
+    Entry leftOf(Entry restored, long undone, Entry now) {
+        List<Ended> since = endedAfter(undone, now).toList();
+        if (since.stream()
+                .anyMatch(edit ->
+                        edit.version > undone && (edit.place == Notes.ROW || restored.presence() == Presence.ABSENT))) {
+            return Entry.clear(restored.version(), restored.cells().length);
         }
-        return holdsRow
-                ? new Entry(
-                        restored.version(),
-                        restored.presence(),
-                        restored.rowVersion(),
-                        versions,
-                        cells,
-                        restored.tags())
-                : new Entry(restored.version(), Presence.FREE, 0, versions, cells, restored.tags());
+        return without(
+                restored,
+                since.stream()
+                        .filter(edit -> edit.version > undone || (isMergedAway(edit, restored) && !edit.settled)));
+    }
+
+    /**
+     * Such an entry without the edits that merges settled after the last one that it has met again, if there is one. Those that
+     * this one agreed with stay, since their agreement may have begun with the undone upload.
+     */
+    Entry withoutSettled(Entry entry, long undone, MergeLog.@Nullable Merge met, Entry now) {
+        return without(
+                entry,
+                endedAfter(met == null ? undone : met.version(), now)
+                        .filter(edit -> isMergedAway(edit, entry) && (met == null || !agrees(met, entry, edit.place))));
+    }
+
+    private Stream<Ended> endedAfter(long version, Entry now) {
+        return ended.stream().filter(edit -> edit.endedAt > version && heldSince(now, edit.place) != edit.version);
+    }
+
+    private static boolean isMergedAway(Ended edit, Entry from) {
+        return edit.byMerge && heldSince(from, edit.place) == edit.version;
+    }
+
+    private static boolean agrees(MergeLog.Merge merge, Entry entry, int place) {
+        Row row = merge.row(entry.cells().length);
+        return place == Notes.ROW
+                ? (row == null) == (entry.presence() == Presence.ABSENT)
+                : row != null && Arrays.equals(row.cells()[place], entry.cell(place));
+    }
+
+    /** Their values stay as copies, until the entry meets a file that has the row. */
+    private static Entry without(Entry entry, Stream<Ended> edits) {
+        Set<Integer> places = edits.map(Ended::place).collect(Collectors.toSet());
+        long[] versions = new long[entry.cells().length];
+        Arrays.setAll(versions, cell -> places.contains(cell) ? 0 : entry.cellVersions()[cell]);
+        return places.contains(Notes.ROW)
+                ? new Entry(entry.version(), Presence.FREE, 0, versions, entry.cells(), entry.tags())
+                : new Entry(
+                        entry.version(), entry.presence(), entry.rowVersion(), versions, entry.cells(), entry.tags());
     }
 
     public Value encode() {
-        long newest = newest();
-        Encoder out = new Encoder(16).number(0).number(newest == PENDING ? 0 : newest);
+        long newest = Math.max(mergedAt, endedAt());
+        Encoder out = new Encoder(16).number(FORMAT_VERSION).number(newest == PENDING ? 0 : newest);
         out.number(mergedAt == 0 ? 0 : newest - mergedAt + 1);
         out.list(
                 ended,
@@ -192,14 +204,14 @@ public record Trace(long mergedAt, List<Ended> ended) {
                                 | (each.settled ? SETTLED : 0))
                         .number(each.version)
                         .number(newest - each.endedAt));
-        if (ended.stream().anyMatch(Ended::mayReturn)) {
-            ended.forEach(each -> out.flag(each.mayReturn));
-        }
+        log.encode(out, newest);
         return new Value(Layer.Kind.INSERTS, out.toBytes());
     }
 
     public static Trace decode(Value stored, Run run) {
-        Decoder in = new Decoder(stored.bytes(), 1);
+        Decoder in = new Decoder(stored.bytes());
+        boolean hasLog = stored.bytes()[0] != 0;
+        in.expectFormat(hasLog ? FORMAT_VERSION : 0, "a trace");
         long own = in.number();
         long newest = own == 0 ? run.newest() : own;
         long age = in.number();
@@ -211,14 +223,11 @@ public record Trace(long mergedAt, List<Ended> ended) {
                     newest - from.number(),
                     (flags & DELETION) != 0,
                     (flags & BY_MERGE) != 0,
-                    (flags & SETTLED) != 0,
-                    false);
+                    (flags & SETTLED) != 0);
         });
-        return new Trace(
-                age == 0 ? 0 : newest - age + 1,
-                in.hasMore()
-                        ? ended.stream().map(each -> each.returning(in.flag())).toList()
-                        : ended);
+        long mergedAt = age == 0 ? 0 : newest - age + 1;
+        MergeLog unlisted = mergedAt == 0 ? MergeLog.EMPTY : new MergeLog(List.of(new MergeLog.Gap(mergedAt)));
+        return new Trace(mergedAt, ended, hasLog ? MergeLog.decode(in, newest) : unlisted);
     }
 
     /** The version of the edit that holds a place, or 0. */

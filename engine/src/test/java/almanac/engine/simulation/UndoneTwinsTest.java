@@ -1,0 +1,123 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.protocol.UploadResult;
+import almanac.reference.Seeds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A table whose wrong upload is undone equals a twin that never got it. That takes no model of the undo. */
+class UndoneTwinsTest {
+    private static final String MERGE = "mode=merge";
+    private static final int KEYS = 40;
+
+    @Test
+    void undoLeavesWhatTheMergesAloneWouldHave() {
+        Seeds.fixed(0, 11).andFresh(4).play(seed -> assertThat(play(seed, true)).isEqualTo(play(seed, false)));
+    }
+
+    @Test
+    void undoKeepsAnAgreedEditThatTheMergesOnlyClashedWith() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,12", "other,right");
+            scene.patch("k", "a=9");
+            scene.replace(MERGE, "id,a", "k,9");
+            UploadResult wrong = scene.replace("", "id,a", "k,9", "other,wrong");
+            scene.replace(MERGE, "id,a", "k,12");
+            scene.replace(MERGE, "id,a", "k,13");
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).containsExactly("k,9", "other,right");
+        });
+    }
+
+    @Test
+    void mergesOfAnOldEditAreStillLoggedOnceItHasSettledAndItsRunIsCompacted() {
+        Scene.play(60_000, Scene.TINY, 8, scene -> {
+            scene.replace("", "id,a", "ends,12", "stays,12");
+            Stream.of("ends", "stays").forEach(key -> scene.patch(key, "a=9"));
+            IntStream.range(0, 2).forEach(_ -> scene.put("other", "a=1"));
+            scene.outside.sleep(200_000);
+            UploadResult wrong = scene.replace(MERGE, "id,a", "ends,9", "stays,9");
+            scene.replace(MERGE, "id,a", "ends,13", "stays,13");
+            IntStream.range(0, 60).forEach(key -> scene.delete("absent" + key));
+            scene.outside.sleep(1000);
+            scene.replace(MERGE, "id,a", "ends,9", "stays,15");
+            scene.replace(MERGE, "id,a", "ends,14", "stays,14");
+
+            scene.undo(wrong);
+
+            assertThat(scene.rows()).containsExactly("ends,14", "other,1", "stays,9");
+        });
+    }
+
+    /** The rows and the held edits, and again after a last merge, which shows what is remembered of agreements. */
+    private static List<Object> play(long seed, boolean hasWrongUpload) {
+        Dice dice = new Dice(seed);
+        List<Object> seen = new ArrayList<>();
+        dice.<Consumer<Consumer<Scene>>>oneOf(Scene::small, Scene::aged, Scene::largeForADay)
+                .accept(scene -> {
+                    ScriptedTable table = new ScriptedTable(scene);
+                    scene.replace(
+                            "",
+                            Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",1,1"))
+                                    .toArray(String[]::new));
+                    table.setSettleHours(dice.oneOf(0, 12));
+                    keys().forEach(key -> edit(scene, dice, key));
+                    merge(scene, dice);
+
+                    String options = dice.oneOf("", "", "&on_clash=file", "&overwrite_edits=true");
+                    String query = dice.oneOf("allow_shrink=true", "allow_shrink=true", MERGE) + options;
+                    String[] lines = Stream.concat(
+                                    Stream.of("id,a,b"),
+                                    keys().filter(_ -> dice.chance(0.8)).map(key -> key + cells(dice)))
+                            .toArray(String[]::new);
+                    UploadResult wrong = hasWrongUpload ? scene.replace(query, lines) : null;
+                    IntStream.rangeClosed(0, dice.below(7)).forEach(_ -> merge(scene, dice));
+                    if (wrong != null) {
+                        scene.undo(wrong);
+                    }
+
+                    for (int look = 0; look < 2; look++) {
+                        seen.add(scene.rows());
+                        seen.add(table.held(false).stream()
+                                .map(edit -> edit.key())
+                                .sorted()
+                                .toList());
+                        seen.add(table.clashing());
+                        merge(scene, dice);
+                    }
+                });
+        return seen;
+    }
+
+    private static void edit(Scene scene, Dice dice, String key) {
+        switch (dice.below(4)) {
+            case 0 -> scene.put(key, "a=2", "b=2");
+            case 1 -> scene.delete(key);
+            default -> scene.patch(key, "a=2");
+        }
+    }
+
+    private static void merge(Scene scene, Dice dice) {
+        Stream<String> rows =
+                keys().filter(_ -> dice.chance(0.6)).map(key -> key + cells(dice) + (dice.chance(0.2) ? ",1" : ",0"));
+        String[] lines = Stream.concat(Stream.of("id,a,b,gone"), rows).toArray(String[]::new);
+        IntStream.range(0, dice.oneOf(1, 1, 1, 1, 6))
+                .forEach(_ -> scene.replace(MERGE + "&delete_column=gone&allow_shrink=true", lines));
+    }
+
+    private static Stream<String> keys() {
+        return IntStream.range(0, KEYS).mapToObj(key -> "k" + key);
+    }
+
+    private static String cells(Dice dice) {
+        return "," + dice.oneOf(1, 2, 2, 3) + "," + dice.oneOf(1, 2, 3);
+    }
+}
