@@ -20,6 +20,8 @@ A row that repeats the last file leaves only its number. Its cells were those of
 A repeated row always has the cells of the upload's base. A copy that is past the base matches only rows that no difference has, since those are as they were.
 Another row of that key is set against the base, which [outlasts the history](removals-after-the-base-expired.md), for any number of keys. A file that is stored whole after all takes its repeated rows from the base too.
 
+That first fix missed files whose base has other row files than the table: after an added column, or with a declared base from before a merge or fold that wrote them anew. Such a file is no longer compared.
+
 ## Cost
 
 After a merge, a file's rows that earlier differences changed count as new, so it is stored whole a little sooner.
@@ -27,3 +29,4 @@ After a merge, a file's rows that earlier differences changed count as new, so i
 ## Test
 
 `DifferencesTest.mergeThatBringsOneOfAKeysDifferingRowsDoesNotHideTheOther` was an expected failure. `rowThatIsSentTwiceIsNoDuplicateWhicheverSideOfAMergeItRepeats` has the other side.
+`mergeHidesNoDuplicateInAFileWithAColumnFromAfterItsBase` and `norInOneWhoseDeclaredBaseHadOtherRowFiles` have what the first fix missed.

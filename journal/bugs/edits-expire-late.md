@@ -1,7 +1,7 @@
 # Edits expire late while very many are due
 
 Names: edits-expire-late
-State: open. No fix has been tried
+State: open, for a table whose own millions are due at once
 
 ## Who found it
 
@@ -15,12 +15,18 @@ Time in which the cluster was down doesn't count toward a deadline. That part of
 
 ## Cause
 
-A builder runs 16 sweeps at once, in the order in which they fell due, whatever their tenants. A sweep clears 4,096 keys in each commit.
+A builder ran 16 sweeps at once, in the order in which they fell due, whatever their tenants. A sweep clears 4,096 keys in each commit.
 
 ## Fix
 
-None yet. Turns for each tenant would protect the others. One table's millions would still take as long as their commits.
+A tenant now has at most half of the turns, and a sweep gives its turn up after each slice. So other tables no longer wait for a long sweep.
+
+A table's own edits still take as long as their commits. No read looks at a clock, so each key must be cleared by a commit, and enough keys with one deadline will pass any time limit.
+
+## Cost
+
+A single tenant's tables are swept eight at a time, and not 16.
 
 ## Test
 
-`ExpiriesTest.editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps`, expected to fail.
+`ExpiriesTest.editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps` was an expected failure. No test shows what is left, since that depends on real time.

@@ -4,6 +4,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.DifferenceRoom;
 import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.storage.FileRows;
@@ -240,9 +241,18 @@ public final class Likeness {
         return comparison != null && rows.frames().stream().anyMatch(comparison::hasBorrowedCodec);
     }
 
+    /** A repeated row leaves only its number, and is read back from the upload's base. */
+    private boolean hasRowFilesOfBase(Table table) {
+        Table atBase = table.base().version() <= upload.base() ? table : Origin.tableAtBase(node, upload, table);
+        return atBase != null
+                && atBase.base().file().sharesRowFilesWith(table.base().file());
+    }
+
     private boolean begin(Table table) {
         if (!previous.isSound()) {
             stopSince("the store didn't show that it has all of the last one");
+        } else if (!hasRowFilesOfBase(table)) {
+            stopSince("the last one has been written anew since its base");
         } else if (stage instanceof Sampling) {
             comparedSet = table.base().file().rowSet().id();
             comparison = new FrameComparison(node, upload, table);

@@ -245,12 +245,15 @@ final class Marks {
         return reach == null ? 0 : reach.copyBytes();
     }
 
-    /** Whether a name of the last look is no table, and all its history and the outcomes of its writes have expired. */
+    /** Whether a name of the last look is no table, and all its history, its kept versions and the outcomes of its writes have expired. */
     boolean isVacant(Versioned<Pointer> pointer, Horizon horizon) {
         Reach reach = tables.get(pointer.name());
         return reach != null
                 && !pointer.get().exists()
                 && !(pointer.get().snapshot().address() instanceof Address.Inline)
+                && reach.kept().stream()
+                        .allMatch(kept ->
+                                kept.version().endRevision() < horizon.undo().expiredBefore())
                 && reach.newestOutcome() < horizon.outcomes().expiredBefore()
                 && (pointer.get().version() == 0
                         || reach.committed() < horizon.history().expiredBefore());

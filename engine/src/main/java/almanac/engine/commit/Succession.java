@@ -73,9 +73,12 @@ record Succession(Node node, History history, Draft draft, Upload upload, Prepar
                 : was.replaced(tenure(version, 0));
         Stream<Kept> ended = table.exists() ? Stream.of(Kept.of(table, draft.revision())) : Stream.empty();
         return draft.nextBase(content)
-                .with(next.keeping(Stream.concat(ended, history.kept(table).stream())
-                        .limit(node.settings().pastUploads())
-                        .toList()));
+                .with(next)
+                .keeping(
+                        Stream.concat(ended, history.kept(table).stream())
+                                .limit(node.settings().pastUploads())
+                                .toList(),
+                        table.base());
     }
 
     private Tenure tenure(long version, int ownMerges) {

@@ -99,7 +99,10 @@ final class TableOperations {
         node.catalog().awaitRevision(draft.generation());
         byte[] settings =
                 Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
-        draft.replace(Commit.Kind.DROP, request, draft.nextBase(new Base.Dropped(settings)));
+        draft.replace(
+                Commit.Kind.DROP,
+                request,
+                draft.nextBase(new Base.Dropped(settings)).keeping(history.kept(table), table.base()));
         placement.remove();
         return new Outcome.Committed(draft.table().version());
     }

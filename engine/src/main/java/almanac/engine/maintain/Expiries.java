@@ -11,10 +11,9 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Writes;
-import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
+import almanac.engine.task.Turns;
 import almanac.format.cells.Keys;
-import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
@@ -48,7 +47,7 @@ public final class Expiries {
 
     private final Node node;
     private final Writes writes;
-    private final Permits turns;
+    private final Turns turns;
 
     /** The tables whose pointers have changed since the last look, and those that had a deadline then. */
     private final Set<String> watched = new LinkedHashSet<>();
@@ -59,7 +58,7 @@ public final class Expiries {
     public Expiries(Node node, Writes writes) {
         this.node = node;
         this.writes = writes;
-        this.turns = new Permits(node.scheduler(), SWEEPS_AT_ONCE);
+        this.turns = new Turns(node.scheduler(), SWEEPS_AT_ONCE);
     }
 
     public void start() {
@@ -94,48 +93,31 @@ public final class Expiries {
 
     private void sweepAndRest(TableName name) {
         try {
-            long tookMillis = turns.with(() -> {
-                long startMillis = node.nowMillis();
-                Sweep sweep = new Sweep(name);
-                node.scheduler().troubles().attempt(SWEEP, name.toString(), () -> run(sweep));
-                return node.nowMillis() - startMillis - sweep.clearingMillis;
-            });
-            node.scheduler().sleep(Math.min(SHARE * tookMillis, LONGEST_PAUSE_MILLIS));
+            Sweep sweep = new Sweep(name);
+            node.scheduler().troubles().attempt(SWEEP, name.toString(), () -> run(sweep));
+            node.scheduler().sleep(Math.min(SHARE * (sweep.turnsMillis - sweep.clearingMillis), LONGEST_PAUSE_MILLIS));
         } finally {
             busy.remove(name);
         }
     }
 
+    /** Each slice takes a turn of its own, so that a long sweep holds up no other. */
     private void run(Sweep sweep) {
-        TableName name = sweep.name;
-        node.catalog().sync();
-        sweep.nowMillis = node.clock().millis();
-        Versioned<Pointer> record = node.pointer(name);
-        Pointer pointer = record.value();
-        if (pointer == null || pointer.deadlines().nextMillis() > sweep.nowMillis) {
-            return;
-        }
-        Table table = node.snapshots().at(pointer);
-        List<Layer> layers = Run.layers(table.snapshot().edits());
-        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
-        // A compaction may take large runs away while they are read.
-        try (Claims.Held _ = bits == 0 ? null : node.claims().open(pointer.snapshot(), Claims.Source.of(record))) {
-
-            for (Slice slice : Slice.ALL.split(bits)) {
-                long bytes =
-                        Workspace.PARTITION_COPIES * (Run.bytes(table.snapshot().edits()) >> bits);
-                node.workspace()
-                        .with(name.tenant(), bytes, () -> {
-                            MergeCursor at = node.layers().open(layers, table.hash(), slice, Lane.BULK);
-                            return node.compute(() -> sweep.dueAmong(at));
-                        })
-                        .forEach(sweep::add);
+        try (sweep) {
+            for (boolean hasMore = true; hasMore; ) {
+                hasMore = turns.with(sweep.name.tenant(), () -> {
+                    long startMillis = node.nowMillis();
+                    try {
+                        return sweep.next();
+                    } finally {
+                        sweep.turnsMillis += node.nowMillis() - startMillis;
+                    }
+                });
             }
-            sweep.send(new Operation.Expire.End(pointer.deadlines().sweeps(), sweep.leftMillis));
         }
     }
 
-    private final class Sweep {
+    private final class Sweep implements AutoCloseable {
         /** @param bytes of its entry */
         record Due(byte[] key, int bytes) {}
 
@@ -144,6 +126,15 @@ public final class Expiries {
         final List<byte[]> keys = new ArrayList<>();
         long nowMillis;
         long bytes;
+        long turnsMillis;
+
+        /** The table as the first turn found it. */
+        @Nullable
+        Table table;
+
+        Claims.@Nullable Held pin;
+        long sweepsBefore;
+        int slicesDone;
 
         /** What its commits took. That is work which had to be done, so it earns no rest. */
         long clearingMillis;
@@ -153,6 +144,56 @@ public final class Expiries {
 
         Sweep(TableName name) {
             this.name = name;
+        }
+
+        /** Sweeps one slice, and returns whether another is left. */
+        boolean next() {
+            Table swept = table != null ? table : begin();
+            if (swept == null) {
+                return false;
+            }
+            List<Run> runs = swept.snapshot().edits();
+            Slice slice = new Slice(sliceBits(swept), slicesDone++);
+            node.workspace()
+                    .with(name.tenant(), Workspace.PARTITION_COPIES * (Run.bytes(runs) >> slice.bits()), () -> {
+                        MergeCursor at = node.layers().open(Run.layers(runs), swept.hash(), slice, Lane.BULK);
+                        return node.compute(() -> dueAmong(at));
+                    })
+                    .forEach(this::add);
+            boolean isLast = slicesDone == 1 << slice.bits();
+            if (isLast) {
+                send(new Operation.Expire.End(sweepsBefore, leftMillis));
+            }
+            return !isLast;
+        }
+
+        /** Null if nothing is due after all. */
+        private @Nullable Table begin() {
+            node.catalog().sync();
+            nowMillis = node.clock().millis();
+            Versioned<Pointer> record = node.pointer(name);
+            Pointer pointer = record.value();
+            if (pointer == null || pointer.deadlines().nextMillis() > nowMillis) {
+                return null;
+            }
+            sweepsBefore = pointer.deadlines().sweeps();
+            table = node.snapshots().at(pointer);
+            // A compaction may take large runs away while they are read.
+            pin = sliceBits(table) == 0 ? null : node.claims().open(pointer.snapshot(), Claims.Source.of(record));
+            return table;
+        }
+
+        private int sliceBits(Table swept) {
+            return Slice.bitsFor(
+                    Run.layers(swept.snapshot().edits()), node.sizes().sliceBytes());
+        }
+
+        @Override
+        public void close() {
+            table = null;
+            if (pin != null) {
+                pin.close();
+            }
         }
 
         List<Due> dueAmong(MergeCursor at) {

@@ -21,15 +21,20 @@ import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Purged;
+import almanac.engine.protocol.Remembered;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
+import almanac.engine.storage.Nearby;
+import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Permits;
+import almanac.engine.upload.DeadAttempts;
 import almanac.engine.upload.MergePause;
 import almanac.engine.upload.UploadLog;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
@@ -80,12 +85,15 @@ public final class Purges {
         KeyedWrites keyed = new KeyedWrites(node, log.writes()::send);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Outcome outcome = keyed.earlier(name, request);
+            if (outcome == null) {
+                new DeadAttempts(node, log).abort(name);
+            }
             if (outcome == null
-                    && (node.table(name).version() == 0
+                    && (isUnused(name)
                             || PurgeOperations.holdingUp(node.catalog(), name).isPresent())) {
                 outcome = keyed.once(name, request, _ -> {
                     PurgeOperations.requireNoUpload(node.catalog(), name);
-                    throw node.table(name).version() == 0 ? name.notFound() : busy();
+                    throw isUnused(name) ? name.notFound() : busy();
                 });
             } else if (outcome == null) {
                 outcome = log.inSlot(
@@ -107,6 +115,24 @@ public final class Purges {
             }
         }
         throw busy();
+    }
+
+    /** Whether a name has never been a table, and remembers no upload. The outcome of a dry run or a refusal may quote rows. */
+    private boolean isUnused(TableName name) {
+        Table table = node.table(name);
+        if (table.version() > 0) {
+            return false;
+        }
+        List<Layer> outcomes = Run.layers(table.snapshot().outcomes());
+        SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
+        return Slice.ALL.split(Slice.bitsFor(outcomes, node.sizes().sliceBytes())).stream()
+                .allMatch(slice -> reader.walk(
+                                        outcomes,
+                                        slice,
+                                        at -> Remembered.decode(at.value()).outcome() instanceof Outcome.Ended)
+                                .keys()
+                                .count()
+                        == 0);
     }
 
     private Permits turnsFor(TableName name) {

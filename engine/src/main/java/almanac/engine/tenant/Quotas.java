@@ -199,7 +199,7 @@ public final class Quotas {
     }
 
     private long restorableAmong(List<Versioned<Pointer>> dropped) {
-        long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+        Horizon horizon = Horizon.of(node.catalog());
         long[] count = {0};
         Tasks.forEach(
                 node.scheduler(),
@@ -208,7 +208,12 @@ public final class Quotas {
                 index -> Tasks.attempt("measure", () -> {
                     // A purge leaves a commit whose revision has always expired.
                     Table table = node.snapshots().at(dropped.get(index).get());
-                    count[0] += table.snapshot().commit().revision() >= expiredBefore ? 1 : 0;
+                    boolean isRestorable = table.snapshot().commit().revision()
+                                    >= horizon.history().expiredBefore()
+                            || !table.lineage()
+                                    .keptSince(horizon.undo().expiredBefore())
+                                    .isEmpty();
+                    count[0] += isRestorable ? 1 : 0;
                 }));
         return count[0];
     }

@@ -209,7 +209,7 @@ final class NextFile {
         return new Widening(node, upload.table().tenant(), table.hash(), narrow, wide);
     }
 
-    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a replace is open. */
+    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a fold would have to wait too. */
     private Replacement merged(Table table, Schema schema, RowSet rows, boolean endsWithLineBreak) {
         upload.checks().check(table, Replacement.of(schema, List.of(), FileLayer.EMPTY));
         builtOn = table;
@@ -233,7 +233,8 @@ final class NextFile {
         if (fitsQuota && run.bytes() <= workshop.roomOver(previous)) {
             return built;
         }
-        if (previous.hasRowFiles() && Fold.isRaced(node.catalog(), upload.table())) {
+        if ((previous.hasRowFiles() && Fold.isRaced(node.catalog(), upload.table()))
+                || (!previous.files().isEmpty() && !Fold.hasRoom(node.catalog(), table))) {
             checkRoom(previous.bytes() + run.bytes());
             return built;
         }

@@ -256,6 +256,68 @@ class DifferencesTest {
         });
     }
 
+    @Test
+    void soDoThoseThatCameBetweenTwoAddedColumns() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            scene.auditor.stop();
+            long id = open(scene);
+            ColumnChangesTest.add(scene, "b");
+            putWidePart(scene, id, rows.stream());
+            ColumnChangesTest.add(scene, "c");
+            LastingDeletionsTest.ageAndMerge(scene);
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+
+            assertThat(commit(scene, id, 1).rows()).isEqualTo(ROWS);
+
+            assertThat(scene.rows()).contains("k5," + VALUE + ",,");
+        });
+    }
+
+    @Test
+    void mergeHidesNoDuplicateInAFileWithAColumnFromAfterItsBase() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            scene.auditor.stop();
+            long id = open(scene);
+            ColumnChangesTest.add(scene, "b");
+            putWidePart(scene, id, Stream.concat(rows.stream(), Stream.of("k6,other")));
+            scene.replace("mode=merge", "id,a,b", "k6,other,");
+
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> commit(scene, id, 1));
+        });
+    }
+
+    @Test
+    void norInOneWhoseDeclaredBaseHadOtherRowFiles() {
+        Scene.aged(scene -> {
+            scene.replace("", Scene.file(ROWS, "before"));
+            scene.replace("mode=merge", Scene.file(ROWS, VALUE));
+            scene.auditor.stop();
+            long id = scene.call(engine -> engine.builder()
+                            .parts()
+                            .open(TABLE, new Caller("", "open"), Scene.options("base=1&on_conflict=rebase")))
+                    .upload();
+            putPart(
+                    scene,
+                    id,
+                    1,
+                    Stream.concat(Stream.of(Scene.file(ROWS, VALUE)).skip(1), Stream.of("k6,before")));
+
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> commit(scene, id, 1));
+        });
+    }
+
+    private static void putWidePart(Scene scene, long id, Stream<String> rows) {
+        String[] lines =
+                Stream.concat(Stream.of("id,a,b"), rows.map(row -> row + ",")).toArray(String[]::new);
+        Csv part =
+                ((Intent.Replace) scene.upload(TABLE, "", lines).intent).parts().getFirst();
+        scene.call(engine -> engine.builder()
+                .parts()
+                .putPart(TABLE, new Caller("", "part"), id, 1, part.body(scene.outside, 0, false), Encoding.PLAIN));
+    }
+
     /** Between its two rows of a key, a merge changes that key to {@code other}. Its base then leaves the history. */
     private static void sendAroundAMerge(Scene scene, String before, String after, int newRows) {
         List<String> rows = first(scene, ROWS);

@@ -13,7 +13,6 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Commit;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -63,7 +62,6 @@ class ExpiriesTest {
 
     /** Holding the other tenant's commits stands for sweeps of millions of keys, which take minutes. */
     @Test
-    @KnownBug("edits-expire-late")
     void editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps() {
         Scene.small(scene -> {
             scene.auditor.stop();

@@ -155,11 +155,11 @@ final class Ledger {
 
     /** Whether it is just before one of the last replaces, and is owed beyond the history. */
     boolean isKept(long version) {
-        List<Long> later =
-                replacements.stream().filter(ended -> ended > version).toList();
+        List<Long> later = replacements.stream()
+                .filter(ended -> ended > version && at(ended).exists())
+                .toList();
         return later.contains(version + 1)
                 && later.size() <= cluster.settings.pastUploads()
-                && later.stream().allMatch(ended -> at(ended).exists())
                 && version >= lastPurged().version()
                 && cluster.world.nowMillis() - stepOf(version + 1).sinceMillis() < cluster.settings.undoMillis();
     }

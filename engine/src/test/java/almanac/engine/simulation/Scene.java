@@ -120,7 +120,7 @@ final class Scene {
         play(historyMillis, historyMillis, sizes, rowsPerChunk, script);
     }
 
-    private static void play(
+    static void play(
             long historyMillis, long undoMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
         Settings settings = settings(historyMillis, undoMillis, sizes);
         World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerChunk, Cluster.MEMBERS)));

@@ -118,7 +118,7 @@ final class ScriptedTable implements RuleCase.Table {
         return listed;
     }
 
-    private UploadResult inOneRequest(String query, String[] lines) {
+    UploadResult inOneRequest(String query, String... lines) {
         Ask ask = scene.upload(TABLE, query, lines);
         Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
         return scene.call(engine -> Scene.replace(engine, ask, body));

@@ -237,14 +237,20 @@ public record Base(
         if (isRewritten && !owners().isEmpty()) {
             earlier.addFirst(ended(revision, null));
         }
-        long oldest = oldestVersion;
-        while (earlier.size() > MOST_PAST) {
-            long dropped = earlier.getLast().version();
-            earlier.removeIf(base -> base.version() == dropped);
-            oldest = Math.max(
-                    oldest, earlier.isEmpty() ? atVersion : earlier.getLast().version());
-        }
-        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest, lineage);
+        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldestVersion, lineage);
+    }
+
+    /** False while the history has as many rewritten files as it may. Differences must then stay as they are. */
+    public boolean mayBeRewritten(long expiredBefore) {
+        return past.stream().filter(base -> base.endRevision() >= expiredBefore).count() < MOST_PAST;
+    }
+
+    /** With those versions kept. Their bases, which the one before this lists, stay listed even if a drop has displaced them. */
+    public Base keeping(List<Kept> versions, Base before) {
+        Stream<Past> theirs = before.past.stream()
+                .filter(base -> versions.stream().anyMatch(kept -> kept.endRevision() == base.endRevision()));
+        List<Past> all = Stream.concat(past.stream(), theirs).distinct().toList();
+        return new Base(version, replacedAt, content, all, oldestVersion, lineage.keeping(versions));
     }
 
     public Base with(Lineage next) {
@@ -321,7 +327,7 @@ public record Base(
     /** The same base with files at other addresses. Notes and the lineage move first, so that what copies need lies together. */
     public Base move(UnaryOperator<FileRef> noteFiles, UnaryOperator<FileRef> dataFiles) {
         if (!(content instanceof Live live)) {
-            return this;
+            return with(lineage.move(noteFiles));
         }
         List<Run> notes = live.notes().stream().map(run -> run.map(noteFiles)).toList();
         Lineage movedLineage = lineage.move(noteFiles);
