@@ -21,7 +21,7 @@ A pipe's key is saved, and bound to the base, before it is read. The next run of
 
 ## Cost
 
-That rerun needs room for a temporary file. A job's next run within a day counts as the rerun, so the merges since then stay on top of its file. `--restart` takes a new base. The record has one more optional field. Another program's bare pipe counts as the rerun too, which is open as r1-vsync-5.
+That rerun needs room for a temporary file. A job's next run within a day counts as the rerun, so the merges since then stay on top of its file. `--restart` takes a new base. The record has one more optional field. A bare pipe must also begin with the same bytes: see r1-vsync-5.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # `almanac upload` misses a file that is added while the only file of a folder is sent
 
 Names: r1-vsync-3
-State: open
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,12 @@ A folder had one file when its upload began, and got a second during the transfe
 
 ## Fix
 
-None was tried, for lack of time. A folder could go in parts even when it has one file, but that changes how its reruns and keys are matched.
+A model fixed it. A folder always goes in parts, so it is listed again after its last byte and before its commit. The run's record says which way it went, and a rerun goes the same way. So an earlier release's run, or one that named the file itself, still has one outcome.
+
+## Cost
+
+A few more requests. A folder's only Parquet or JSON Lines file is sent even if it is the table's last file. A key that an earlier release used for such a folder, or that was used for the file by its own name, is refused as reused.
 
 ## Test
 
-`RerunTest.aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting` is expected to fail.
+`RerunTest.aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting` and `aFoldersOnlyFileHasOneOutcomeUnderEitherName`.

@@ -1,7 +1,7 @@
 # A pipe takes the base of another program's pipe that was cut off
 
 Names: r1-vsync-5
-State: open
+State: fixed
 
 ## Who found it
 
@@ -17,8 +17,12 @@ A pipe was cut off, a row was merged, and another program piped a newer file. Th
 
 ## Fix
 
-None was tried, for lack of time. The run says whose base it takes, and `--restart` takes a new one.
+A model fixed it as far as the bytes tell. A bare pipe's record notes a fingerprint of what it has brought so far. The next pipe fixes a base of its own, and is copied to a file. It takes the first one's base only if it begins with those bytes. For the remainder see pipes-that-begin-alike.
+
+## Cost
+
+A bare pipe saves its record whenever it has grown by a third, about 40 times for 8 GB. While the record of a cut pipe lasts, bare pipes with its options need room for a temporary file.
 
 ## Test
 
-`RerunTest.anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff` is expected to fail.
+`RerunTest.anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff` and `aBarePipeThatWasCutOffKeepsItsBaseThoughAnotherComesBetween`.

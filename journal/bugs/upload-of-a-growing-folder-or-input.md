@@ -1,7 +1,7 @@
 # `almanac upload` committed a folder, or a file on standard input, that was still being written
 
 Names: r1-client-7, folder-not-listed-again
-State: open
+State: fixed
 
 ## Who found it
 
@@ -17,9 +17,7 @@ A file on standard input was spared a pipe's guard, and had no stamp. A folder w
 
 ## Fix
 
-Standard input has a file's stamp if it is one. A folder is listed again before the commit is asked for. For a folder with one small file, that is before its one request.
-
-A file that is added during that request still goes unnoticed: see r1-vsync-3.
+Standard input has a file's stamp if it is one. A folder is listed again before the commit is asked for. That first missed a folder of one file: see r1-vsync-3.
 
 ## Cost
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which runs of {@code almanac upload} carry on an earlier one, and which are new uploads. */
@@ -200,25 +201,68 @@ class RerunTest {
         assertThat(Outcome.of(cluster.client().table("acme/input")::info)).isInstanceOf(Outcome.Refused.class);
     }
 
-    @Test
-    @KnownBug("r1-vsync-3")
-    void aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting() throws Exception {
-        Files.createDirectory(almanac.home().resolve("lone"));
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --idempotency-key lone"})
+    void aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting(String key) throws Exception {
+        Files.deleteIfExists(
+                Files.createDirectories(almanac.home().resolve("lone")).resolve("2.csv"));
         almanac.write("lone/1.csv", "sku,note\nk1,a\n");
         Runnable add = () -> assertDoesNotThrow(() -> almanac.write("lone/2.csv", "sku,note\nk2,a\n"));
         URI node = cluster.nodes().config().node("build-1").url();
         try (CutLink link = CutLink.holding(node, COMMIT + "|PUT \\S+/parts/", add)) {
-            Installation.Result run = upload("acme/lone-file lone --token-file data/admin.token --url " + link.url());
-            assertThat(run.exit())
-                    .as(
-                            "the exit code, with a second file: %s",
-                            Files.exists(almanac.home().resolve("lone/2.csv")))
-                    .isNotZero();
+            assertThat(upload("acme/lone-file lone" + key + " --token-file data/admin.token --url " + link.url())
+                            .expect(Exit.FAILED)
+                            .err())
+                    .contains("added to the folder");
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"only,only/1.csv", "only/1.csv,only"})
+    void aFoldersOnlyFileHasOneOutcomeUnderEitherName(String first, String again) throws Exception {
+        Table table = cluster.client().table("acme", "only-" + first.length());
+        Files.createDirectories(almanac.home().resolve("only"));
+        almanac.write("only/1.csv", "sku,note\nk1,a\n");
+        loseReply(table.name() + " " + first);
+        almanac.write("only/1.csv", "sku,note\nk1,a\n");
+
+        assertThat(versionOf(table.name() + " " + again)).isEqualTo(1);
+        assertThat(table.uploads())
+                .filteredOn(upload -> upload.result().isPresent())
+                .hasSize(1);
+    }
+
     @Test
-    @KnownBug("r1-vsync-5")
+    void aBarePipeThatWasCutOffKeepsItsBaseThoughAnotherComesBetween() throws Exception {
+        Table table = cluster.client().table("acme/cut-bare");
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        String command = "acme/cut-bare - --merge --overwrite-edits < <(cat rerun-a.csv)";
+        cut(command, "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST).expect(Exit.UNAVAILABLE);
+        table.put("k1", Map.of("note", "edited"));
+        assertThat(upload(command.replace("-a.csv", "-b.csv")).expect(Exit.OK).err())
+                .doesNotContain("Taking the base");
+        loseReply(command);
+
+        assertThat(versionOf(command)).isEqualTo(4);
+        assertThat(table.get("k1", 4).row()).contains(Map.of("sku", "k1", "note", "edited"));
+    }
+
+    @Test
+    @KnownBug("pipes-that-begin-alike")
+    void aPipeThatDiffersOnlyBeyondWhatACutOneBroughtDoesNotTakeItsBase() throws Exception {
+        Table table = cluster.client().table("acme/alike-pipe");
+        table.replace(Csv.of("sku,note\nlast,old\n"));
+        almanac.write("alike.csv", "sku,note\n" + rows(120));
+        String command = "acme/alike-pipe - --whole --part-size 1 --parallel 1 < <(cat alike.csv; echo last,%s)";
+        cut(command.formatted("cut"), "PUT \\S+/parts/", CutLink.Point.BEFORE_REQUEST)
+                .expect(Exit.UNAVAILABLE);
+        table.merge(Csv.of("sku,note\nlast,merged\n"));
+
+        assertThat(table.get("last", versionOf(command.formatted("new"))).row())
+                .contains(Map.of("sku", "last", "note", "new"));
+    }
+
+    @Test
     void anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff() throws Exception {
         Table table = cluster.client().table("acme/next-pipe");
         table.replace(Csv.of("sku,note\nk1,old\n"));

@@ -5,10 +5,9 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.client.ClusterInfo;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +36,20 @@ final class Bookmark {
     /** Earlier runs with these options, of which only the content can tell whether this is a rerun. */
     private List<Unsettled> lookalikes = List.of();
 
+    /** Bare pipes with these options that were cut off, oldest first. Only their heads can tell whether this is a rerun. */
+    private final List<Unsettled> cutPipes = new ArrayList<>();
+
     private boolean isRerun;
     private boolean isSaved = true;
 
-    Bookmark(UnsettledFile file, ClusterInfo cluster, Unsettled.Command command, String newKey, Use use, Output output)
+    Bookmark(
+            UnsettledFile file,
+            ClusterInfo cluster,
+            Unsettled.Command command,
+            boolean isOfFolder,
+            String newKey,
+            Use use,
+            Output output)
             throws IOException {
         this.file = file;
         this.cluster = cluster;
@@ -56,6 +65,7 @@ final class Bookmark {
                 build,
                 command,
                 null,
+                isOfFolder ? Boolean.FALSE : null,
                 null);
     }
 
@@ -99,6 +109,32 @@ final class Bookmark {
             carryOn(earlier);
         }
         return earlier != null;
+    }
+
+    /** For the next run, if this one is a bare pipe and is cut off. */
+    void note(PipeHead head) throws IOException {
+        if (upload.command().origin() == null && !knowsContent()) {
+            upload = upload.with(head);
+            save(this::enter);
+        }
+    }
+
+    List<Unsettled> cutPipes() {
+        return cutPipes;
+    }
+
+    /** Gives this run the key of one of {@link #cutPipes}, unless another run has taken that since. Any further one was its rerun, and ends. */
+    void takeOver(Unsettled cut) throws IOException {
+        save(uploads -> {
+            if (uploads.contains(cut) && UnsettledFile.tryToHold(cut.key())) {
+                if (isOneRequest()) {
+                    uploads.remove(cut);
+                } else {
+                    uploads.removeIf(this::isOwn);
+                    takeBaseOf(cut, uploads);
+                }
+            }
+        });
     }
 
     void endCommitted() {
@@ -145,6 +181,11 @@ final class Bookmark {
 
     boolean isOneRequest() {
         return Boolean.TRUE.equals(upload.isOneRequest());
+    }
+
+    /** Even if it is of one small file. */
+    boolean isInParts() {
+        return Boolean.FALSE.equals(upload.isOneRequest());
     }
 
     String key() {
@@ -232,26 +273,31 @@ final class Bookmark {
 
     /**
      * A pipe that was cut off has no content to be known by, and has committed nothing. The next run of its command takes its key, for
-     * the sake of the base.
+     * the sake of the base. A bare pipe has no command, so that waits for its bytes.
      */
-    private void enterPipe(List<Unsettled> uploads) {
-        try {
-            for (Unsettled other : alikeIn(uploads)) {
-                if (other.content() == null
-                        && other.command().hasOriginOf(upload.command())
-                        && !other.mayBeForgottenBy(cluster)
-                        && UnsettledFile.tryToHold(other.key())) {
-                    output.remark("Taking the base of the run at " + other.begun() + ", which was cut off.");
-                    upload = other.inOneRequest();
-                    enter(uploads);
+    private void enterPipe(List<Unsettled> uploads) throws IOException {
+        for (Unsettled other : alikeIn(uploads)) {
+            if (other.content() == null
+                    && other.command().hasOriginOf(upload.command())
+                    && !other.mayBeForgottenBy(cluster)) {
+                if (other.command().origin() != null && UnsettledFile.tryToHold(other.key())) {
+                    takeBaseOf(other, uploads);
                     return;
                 }
+                if (other.head() != null && !UnsettledFile.isHeld(other.key())) {
+                    cutPipes.add(other);
+                }
             }
-            var _ = UnsettledFile.tryToHold(upload.key());
-            enter(uploads);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        var _ = UnsettledFile.tryToHold(upload.key());
+        enter(uploads);
+    }
+
+    private void takeBaseOf(Unsettled cut, List<Unsettled> uploads) {
+        output.remark(
+                "Taking the base of the run at " + cut.begun() + ", which was cut off. --restart takes a new one.");
+        upload = cut.inOneRequest();
+        enter(uploads);
     }
 
     /** Until this upload is known to be committed, it ends no record that another command may need. */
@@ -290,10 +336,10 @@ final class Bookmark {
                 && other.command().mayBe(upload.command());
     }
 
-    private List<Unsettled> save(Consumer<List<Unsettled>> change) throws IOException {
+    private List<Unsettled> save(UnsettledFile.Change change) throws IOException {
         try {
             return use == Use.NONE ? List.of() : file.change(change);
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException e) {
             if (isSaved) {
                 output.remark(
                         "This upload won't be able to resume: can't write " + file.path() + ". Set XDG_STATE_HOME.");
@@ -304,7 +350,7 @@ final class Bookmark {
     }
 
     /** A failure here must not hide the upload's outcome. */
-    private void tidy(Consumer<List<Unsettled>> change) {
+    private void tidy(UnsettledFile.Change change) {
         try {
             if (use != Use.NONE && positionIn(file.read()) >= 0) {
                 file.change(change);

@@ -16,6 +16,7 @@ import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -89,16 +90,28 @@ final class Delivery {
         };
     }
 
-    Outcome<UploadResult> ofFile(Transfer file, boolean mayGoInParts) throws IOException, InterruptedException {
+    /** @param uncut the same file as one part */
+    Outcome<UploadResult> ofFile(Transfer file, ManyFiles uncut, boolean mayBeCut)
+            throws IOException, InterruptedException {
+        boolean isCuttable = mayBeCut && file.isCsv();
         if (bookmark.awaitsContent()) {
             // The way depends on the size of the parts, and that on whose bytes these are.
             beforeReading(() -> file.fixBase(bookmark.key()));
-            if (mayGoInParts && file.fillsSeveralParts()) {
+            if (isCuttable && file.fillsSeveralParts()) {
                 beforeReading(() -> open(file));
+            } else if (bookmark.isInParts()) {
+                beforeReading(() -> open(uncut));
             }
             identify(file);
         }
-        return mayGoInParts && file.fillsSeveralParts() && file.isCsv() ? inParts(file) : inOneRequest(file);
+        if (isCuttable && file.fillsSeveralParts()) {
+            return inParts(file);
+        }
+        return bookmark.isInParts() ? ofFiles(uncut) : inOneRequest(file);
+    }
+
+    Outcome<UploadResult> ofFiles(ManyFiles files) throws IOException, InterruptedException {
+        return bookmark.hasGivenKey() ? underGivenKey(files) : inParts(files);
     }
 
     private Outcome<UploadResult> inOneRequest(Transfer file) throws IOException {
@@ -117,7 +130,7 @@ final class Delivery {
      * The user holds the key, so the bookmark can't tell whether it comes back with the same files. The cluster does: all parts are sent
      * again, and they and the commit have keys that follow from the upload.
      */
-    Outcome<UploadResult> underGivenKey(ManyFiles files) throws IOException, InterruptedException {
+    private Outcome<UploadResult> underGivenKey(ManyFiles files) throws IOException, InterruptedException {
         Upload upload = files.open(bookmark.key());
         opened = upload;
         identify(files);
@@ -136,7 +149,7 @@ final class Delivery {
         return outcome;
     }
 
-    Outcome<UploadResult> inParts(InParts files) throws IOException, InterruptedException {
+    private Outcome<UploadResult> inParts(InParts files) throws IOException, InterruptedException {
         if (!bookmark.knowsContent()) {
             beforeReading(() -> open(files));
             if (bookmark.awaitsContent() || !files.isSlowToRead()) {
@@ -158,15 +171,21 @@ final class Delivery {
         if (mayGoInParts && !bookmark.isOneRequest()) {
             beforeReading(() -> open(pipe));
         }
+        // One that was cut off before it had a base must not get a later one than this run's.
+        bookmark.cutPipes().forEach(cut -> fixBaseOf(cut, pipe));
         boolean isCuttable;
         try {
             if (!bookmark.awaitsContent()) {
                 guard.run();
             }
             isCuttable = mayGoInParts && pipe.isCsv();
-            if (!isCuttable || bookmark.isOneRequest() || bookmark.awaitsContent()) {
+            if (!isCuttable
+                    || bookmark.isOneRequest()
+                    || bookmark.awaitsContent()
+                    || !bookmark.cutPipes().isEmpty()) {
                 boolean isGuarded = !bookmark.awaitsContent();
                 pipe.spool();
+                takeOverIfCut(pipe);
                 if (!identify(pipe) && !isGuarded) {
                     guard.run();
                 }
@@ -177,6 +196,22 @@ final class Delivery {
             throw unsent;
         }
         return isCuttable && !bookmark.isOneRequest() ? finish(pipe, open(pipe)) : inOneRequest(pipe);
+    }
+
+    private static void fixBaseOf(Unsettled cut, Transfer pipe) {
+        try {
+            pipe.fixBase(cut.key());
+        } catch (RefusedException _) {
+            // It comes again if this turns out to be that one's rerun.
+        }
+    }
+
+    private void takeOverIfCut(Transfer spooled) throws IOException {
+        for (Unsettled cut : bookmark.cutPipes()) {
+            if (spooled.startsWith(Objects.requireNonNull(cut.head()))) {
+                bookmark.takeOver(cut);
+            }
+        }
     }
 
     /** A refusal may be the work of an earlier run's commit, so it waits until the content has told. The key keeps it. */

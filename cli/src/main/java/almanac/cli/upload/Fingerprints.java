@@ -63,7 +63,7 @@ final class Fingerprints {
         try (FileChannel file = FileChannel.open(path)) {
             return ofAll(LongStream.range(0, Math.ceilDiv(file.size(), RANGE_BYTES))
                     .parallel()
-                    .map(range -> ofRange(file, range * RANGE_BYTES)));
+                    .map(range -> ofRange(file, range * RANGE_BYTES, RANGE_BYTES)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -89,12 +89,12 @@ final class Fingerprints {
                 .toString();
     }
 
-    private static long ofRange(FileChannel file, long from) {
+    static long ofRange(FileChannel file, long from, long bytes) {
         Running hash = new Running();
         try (Arena arena = Arena.ofConfined()) {
             ByteBuffer piece = arena.allocate(READ_BYTES).asByteBuffer();
-            for (long done = 0; done < RANGE_BYTES; done += piece.position()) {
-                if (file.read(piece.clear().limit((int) Math.min(READ_BYTES, RANGE_BYTES - done)), from + done) < 0) {
+            for (long done = 0; done < bytes; done += piece.position()) {
+                if (file.read(piece.clear().limit((int) Math.min(READ_BYTES, bytes - done)), from + done) < 0) {
                     break;
                 }
                 hash.update(piece.flip());

@@ -25,6 +25,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -103,10 +104,12 @@ final class ManyFiles implements InParts {
 
     @Override
     public long fingerprint() throws IOException {
-        long fingerprint =
-                Fingerprints.ofAll(sources.parallelStream().mapToLong(source -> Fingerprints.ofFile(source.path())));
+        long[] each = sources.parallelStream()
+                .mapToLong(source -> Fingerprints.ofFile(source.path()))
+                .toArray();
         requireUnchanged();
-        return fingerprint;
+        // A folder's only file is the same content as that file by its own name.
+        return each.length == 1 ? each[0] : Fingerprints.ofAll(LongStream.of(each));
     }
 
     @Override

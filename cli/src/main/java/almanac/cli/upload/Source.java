@@ -5,6 +5,8 @@ import almanac.client.Csv;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.FileFormat;
 import almanac.readers.csv.OtherFormats;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,13 +18,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** What an upload reads: a file, which can be read again, or a pipe, which can't until it is spooled. */
 final class Source implements AutoCloseable {
     private static final int MAGIC_BYTES = 5;
+
+    /** What a pipe holds on Linux. */
+    private static final int PIPE_BYTES = 64 << 10;
 
     private static final Path STANDARD_INPUT = Path.of("/dev/stdin");
 
@@ -31,7 +34,7 @@ final class Source implements AutoCloseable {
     private final boolean mayEndUnnoticed;
 
     /** Of what has been read of a pipe. Null for a file. */
-    private final @Nullable Checksum piped;
+    private final PipeHead.@Nullable Tap piped;
 
     private PushbackInputStream stream;
     private @Nullable Path file;
@@ -50,9 +53,9 @@ final class Source implements AutoCloseable {
         this.givenFormat = givenFormat;
         this.name = name;
         this.mayEndUnnoticed = mayEndUnnoticed;
-        this.piped = file == null ? new Fingerprints.Running() : null;
-        this.stream =
-                new PushbackInputStream(piped == null ? bytes : new CheckedInputStream(bytes, piped), MAGIC_BYTES);
+        this.piped = file == null ? new PipeHead.Tap(bytes) : null;
+        this.stream = new PushbackInputStream(
+                piped == null ? bytes : new BufferedInputStream(piped, PIPE_BYTES), MAGIC_BYTES);
         this.file = file;
         this.stamp = stampOf(file);
     }
@@ -65,7 +68,10 @@ final class Source implements AutoCloseable {
             return input;
         }
         boolean isFile = Files.isRegularFile(path);
-        return new Source(path.toString(), Files.newInputStream(path), isFile ? path : null, format, !isFile);
+        // Only a FileInputStream can say whether a pipe has bytes waiting.
+        InputStream bytes =
+                !isFile && Files.isReadable(path) ? new FileInputStream(path.toFile()) : Files.newInputStream(path);
+        return new Source(path.toString(), bytes, isFile ? path : null, format, !isFile);
     }
 
     /** The command starts at the first read, so after the upload's base is fixed. */
@@ -78,6 +84,14 @@ final class Source implements AutoCloseable {
     /** Another pass over a file. */
     Source again() throws IOException {
         return new Source(name, Files.newInputStream(path()), file, givenFormat, mayEndUnnoticed);
+    }
+
+    /** From now on, tells of the pipe's head as that grows. It begins with the bytes that are waiting, and waits for none. */
+    void tellHeads(PipeHead.Listener listener) throws IOException {
+        Objects.requireNonNull(piped).tell(listener);
+        if (stream.available() >= MAGIC_BYTES) {
+            var _ = start();
+        }
     }
 
     /** Copies a pipe to a temporary file, which this source is from then on. */
@@ -113,7 +127,7 @@ final class Source implements AutoCloseable {
             stream.transferTo(OutputStream.nullOutputStream());
             requireUnchanged();
         }
-        return piped.getValue();
+        return piped.getChecksum().getValue();
     }
 
     /** Whether it is a pipe whose writer may fail without a sign. */

@@ -99,6 +99,11 @@ final class Transfer implements InParts {
         source.spool();
     }
 
+    /** A pipe must have been spooled. */
+    boolean startsWith(PipeHead head) throws IOException {
+        return head.isOf(source.path());
+    }
+
     @Override
     public long fingerprint() throws IOException {
         return source.fingerprint();

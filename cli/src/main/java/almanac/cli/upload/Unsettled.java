@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param windowSeconds for how long the cluster kept outcomes when the upload began
  * @param build of the program that began it
  * @param content a digest of its bytes. Until this is saved, nothing is sent that could commit
- * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts
+ * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts.
+ *     False for a folder, which is listed again between its last byte and its commit. Null if its files decide
+ * @param head of a pipe without an origin, until its content is known
  */
 record Unsettled(
         String key,
@@ -24,7 +26,8 @@ record Unsettled(
         String build,
         Command command,
         @Nullable String content,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PipeHead head) {
 
     enum Kind {
         REPLACE,
@@ -62,11 +65,17 @@ record Unsettled(
     }
 
     Unsettled with(String digest) {
-        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, digest, isOneRequest);
+        return new Unsettled(
+                key, cluster, line, begunMillis, windowSeconds, build, command, digest, isOneRequest, null);
+    }
+
+    Unsettled with(PipeHead next) {
+        return new Unsettled(
+                key, cluster, line, begunMillis, windowSeconds, build, command, content, isOneRequest, next);
     }
 
     Unsettled inOneRequest() {
-        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, content, true);
+        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, content, true, head);
     }
 
     Instant begun() {

@@ -16,7 +16,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,17 +28,32 @@ record UnsettledFile(Path path) {
         }
     }
 
+    interface Change {
+        void applyTo(List<Unsettled> uploads) throws IOException;
+    }
+
     private static final StateFolder STATE = StateFolder.lasting("uploads-2");
 
     /** Never closed, since that would free all of this process's locks on the file. */
     private static @Nullable FileChannel running;
 
     /** Marks a key as in use until this process ends. False if a run that is still alive has marked it. */
-    static synchronized boolean tryToHold(String key) throws IOException {
+    static boolean tryToHold(String key) throws IOException {
+        return tryToLock(key) != null;
+    }
+
+    /** Whether a run that is still alive has marked it. */
+    static boolean isHeld(String key) throws IOException {
+        try (FileLock lock = tryToLock(key)) {
+            return lock == null;
+        }
+    }
+
+    private static synchronized @Nullable FileLock tryToLock(String key) throws IOException {
         if (running == null) {
             running = FileChannel.open(Disk.createFolder(STATE.folder()).resolve("running"), CREATE, WRITE);
         }
-        return running.tryLock(ByteBuffer.wrap(Sha256.of(key)).getLong() >>> 2, 1, /* shared= */ false) != null;
+        return running.tryLock(ByteBuffer.wrap(Sha256.of(key)).getLong() >>> 2, 1, /* shared= */ false);
     }
 
     static UnsettledFile of(TableName table) {
@@ -59,12 +73,12 @@ record UnsettledFile(Path path) {
     }
 
     /** Returns the changed list, once that outlasts a power cut. */
-    List<Unsettled> change(Consumer<List<Unsettled>> change) throws IOException {
+    List<Unsettled> change(Change change) throws IOException {
         try (FileChannel turn =
                         FileChannel.open(Disk.createFolder(STATE.folder()).resolve("lock"), CREATE, WRITE);
                 FileLock _ = turn.lock()) {
             List<Unsettled> uploads = new ArrayList<>(read());
-            change.accept(uploads);
+            change.applyTo(uploads);
             // Even an empty list is written first, since a deletion that isn't synced may be undone.
             Disk.replace(path, JsonMapper.shared().writeValueAsString(uploads), "rw-------");
             if (uploads.isEmpty()) {

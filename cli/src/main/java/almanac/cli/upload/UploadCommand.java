@@ -162,11 +162,10 @@ public final class UploadCommand extends TableCommand {
         Bookmark bookmark;
         UploadResult result;
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
-            boolean isKeyed = use() == Bookmark.Use.GIVEN_KEY;
-            ManyFiles many = new ManyFiles(table, files, options, parallel, isKeyed, progress);
+            ManyFiles many = eachAsAPart(table, progress);
             bookmark = bookmark(table, cluster(), many.stamp());
             Delivery delivery = delivery(table, bookmark, progress);
-            result = delivery.by(() -> isKeyed ? delivery.underGivenKey(many) : delivery.inParts(many));
+            result = delivery.by(() -> delivery.ofFiles(many));
         }
         return report(table, bookmark, result, startNanos);
     }
@@ -182,13 +181,20 @@ public final class UploadCommand extends TableCommand {
         try (Progress progress = new Progress(quiet, () -> "Reading " + source.name())) {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
             Delivery delivery = delivery(table, bookmark, progress);
-            result = delivery.by(() -> source.stamp().isEmpty()
-                    ? delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source))
-                    : delivery.ofFile(transfer, mayGoInParts));
+            if (source.stamp().isEmpty()) {
+                source.tellHeads(bookmark::note);
+                result = delivery.by(() -> delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source)));
+            } else {
+                result = delivery.by(() -> delivery.ofFile(transfer, eachAsAPart(table, progress), mayGoInParts));
+            }
         } catch (Failure failure) {
             throw naming(source, failure);
         }
         return report(table, bookmark, result, startNanos);
+    }
+
+    private ManyFiles eachAsAPart(Table table, Progress progress) throws IOException {
+        return new ManyFiles(table, files, options, parallel, use() == Bookmark.Use.GIVEN_KEY, progress);
     }
 
     private Delivery delivery(Table table, Bookmark bookmark, Progress progress) {
@@ -206,8 +212,8 @@ public final class UploadCommand extends TableCommand {
                 typedOptions,
                 stamp,
                 origin == null ? null : HexFormat.of().formatHex(Sha256.of(origin)));
-        Bookmark bookmark =
-                new Bookmark(UnsettledFile.of(table.name()), cluster, command, firstKey(table), use(), output);
+        Bookmark bookmark = new Bookmark(
+                UnsettledFile.of(table.name()), cluster, command, !files.equals(paths), firstKey(table), use(), output);
         bookmark.open();
         hasBookmark = true;
         return bookmark;
