@@ -20,6 +20,8 @@ A file that is renamed into place every second, with a few rows changed, gives t
 None by default. `"quiet_seconds": 0` now says that each reading is whole, and the message names it. A pass tries five times, so a file that changes every few seconds is loaded.
 Taking a file for whole unless a later reading extends it was considered, and dropped: it lets through the mixture of connect-4.
 
+No rule on the readings can do better. Take any series of readings of a file that is being overwritten in place, each a mixture of two exports. A job that renames those very bytes into place, one after another, gives the same bodies, lengths and times, and nginx makes its tag of the last two. A rule that loads the second series loads the first. So only the source's owner can say which it is, and the default is the one that loses nothing.
+
 ## Cost
 
 A page without validators whose bytes differ at each request used to be loaded, and now needs that setting.

@@ -1,18 +1,30 @@
 package almanac.sync;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Holds files on their way, in a folder that others may share. A file is uploaded only once all of it is here. */
+/**
+ * Holds files on their way, in a folder that others may share. A file is uploaded only once all of it is here. A lock shows that a
+ * file's owner is alive, since a process's id says nothing in another container.
+ */
 public final class Spool {
     private static final String PREFIX = "almanac-sync-";
-    private static final Pattern NAME = Pattern.compile(PREFIX + "(\\d{1,18})-.*");
+    private static final String LOCK = "lock";
+    private static final Pattern NAME = Pattern.compile("(" + PREFIX + "[0-9a-f-]+-)(\\d+|" + LOCK + ")");
 
     private final Path parent;
 
@@ -26,28 +38,42 @@ public final class Spool {
 
     /** Those of one pass. Thread-safe. */
     final class Batch implements AutoCloseable {
-        private final Queue<Path> made = new ConcurrentLinkedQueue<>();
+        private final String owner = PREFIX + UUID.randomUUID() + "-";
+        private final Deque<Path> made = new ArrayDeque<>();
+        private @Nullable FileChannel held;
 
-        Path create() throws IOException {
-            Path file = Files.createTempFile(
-                    parent, PREFIX + ProcessHandle.current().pid() + "-", "");
-            made.add(file);
-            return file;
+        synchronized Path create() throws IOException {
+            if (held == null) {
+                made.push(parent.resolve(owner + LOCK));
+                held = FileChannel.open(made.element(), CREATE_NEW, WRITE);
+                var _ = held.lock();
+            }
+            made.push(Files.createTempFile(parent, owner, ""));
+            return made.element();
         }
 
         @Override
-        public void close() throws IOException {
-            for (Path file : made) {
-                Files.deleteIfExists(file);
+        public synchronized void close() throws IOException {
+            try (FileChannel _ = held) {
+                for (Path file : made) {
+                    Files.deleteIfExists(file);
+                }
             }
         }
     }
 
     private static boolean isLeftOver(Path file) {
         Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
-        return name.matches()
-                && ProcessHandle.of(Long.parseLong(name.group(1)))
-                        .filter(owner -> !owner.equals(ProcessHandle.current()))
-                        .isEmpty();
+        if (!name.matches()) {
+            return false;
+        }
+        try (FileChannel lock = FileChannel.open(file.resolveSibling(name.group(1) + LOCK), WRITE)) {
+            return lock.tryLock() != null;
+        } catch (NoSuchFileException _) {
+            return true;
+        } catch (IOException | OverlappingFileLockException _) {
+            // It is another user's, or this process's own.
+            return false;
+        }
     }
 }

@@ -115,8 +115,10 @@ record WebFile(Source source, HttpClient client) {
     }
 
     private HttpRequest request(URI address, Validators known) throws IOException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(address).timeout(PATIENCE).header("Cache-Control", "no-cache");
+        HttpRequest.Builder request = HttpRequest.newBuilder(address)
+                .timeout(PATIENCE)
+                .header("Cache-Control", "no-cache")
+                .header("Accept-Encoding", "identity");
         if (originOf(address).equals(originOf(source.withoutUser()))) {
             addSecrets(request);
         }

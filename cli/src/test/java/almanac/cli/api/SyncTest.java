@@ -325,6 +325,18 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void objectThatIsReplacedOnItsWayIsReadAgain(@TempDir Path folder) throws Exception {
+        try (S3Server s3 = S3Server.start(folder)) {
+            bucket = s3.client();
+            s3.put("prices.csv", A);
+            meanwhile.add(() -> s3.put("prices.csv", B));
+            assertThat(pass("s3://exports/prices.csv")).isEqualTo(Result.UPLOADED);
+            assertHolds(B);
+            assertThat(http.get(table).version()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void prefixWithoutItsSlashIsExplained(@TempDir Path folder) throws Exception {
         try (S3Server s3 = S3Server.start(folder)) {
             bucket = s3.client();

@@ -284,6 +284,15 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    void partThatIsCutToNothingBesideItsMarkerIsNotLeftOut() {
+        export(1);
+        pass(prefix(), "");
+        s3.put(key(3), "");
+        assertThat(pass(prefix(), "")).isEqualTo(Result.WAITING);
+        assertHolds(1);
+    }
+
+    @Test
     void deltaTableIsNotTakenForAnExport() {
         s3.put(tenantName + "/_delta_log/0.json", "{}");
         export(1);
