@@ -217,9 +217,24 @@ class ClientOnClusterTest {
 
         table.replace(Csv.of(opener), UploadOptions.DEFAULT.dryRun(true));
         table.openMerge(UploadOptions.DEFAULT).putPart(1, Csv.of(opener));
+        table.upload(table.openMerge(UploadOptions.DEFAULT).id()).putPart(1, Csv.of(opener));
+        table.upload(table.openUpload(UploadOptions.DEFAULT.expectRows(1)).id()).putPart(1, Csv.of(opener));
         table.merge(Csv.of(opener));
         table.replace(Csv.of(opener), UploadOptions.DEFAULT.expectRows(1));
         assertThat(table.replace(Csv.ofWhole(opener)).version()).isEqualTo(4);
+    }
+
+    @Test
+    void streamThatStopsInsideALineIsMergedOnlyIfItsCallerVouchesForIt() {
+        Table table = prices("cut-merge");
+        long version = table.info().version();
+        Supplier<InputStream> cut = () -> new ByteArrayInputStream("sku,price\nb,12".getBytes(StandardCharsets.UTF_8));
+
+        assertThat(refusal(() -> table.merge(Csv.of(cut)))).isEqualTo("file_unreadable");
+        assertThat(refusal(() -> table.openMerge(UploadOptions.DEFAULT).putPart(1, Csv.of(cut))))
+                .isEqualTo("file_unreadable");
+        assertThat(refusal(() -> table.merge(Csv.of(cut).gzipped()))).isEqualTo("invalid_request");
+        assertThat(table.merge(Csv.ofWhole(cut)).version()).isEqualTo(version + 1);
     }
 
     @Test

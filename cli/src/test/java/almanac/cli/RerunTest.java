@@ -122,6 +122,32 @@ class RerunTest {
 
         assertThat(versionOf(command)).isEqualTo(3);
         assertThat(table.get("k9", 3).row()).isPresent();
+        assertThat(table.uploads()).noneMatch(upload -> upload.state().equals("open"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --idempotency-key cut"})
+    void aPipeThatStopsInsideALineIsNotMerged(String key) throws Exception {
+        Table table = cluster.client().table("acme", "cut-cell" + key.length());
+        table.replace(Csv.of("sku,note\nk1,1200\n"));
+        String command = table.name() + " - --merge < <(printf 'sku,note\\nk1,12' | gzip)";
+        assertThat(upload(command + key).expect(Exit.REFUSED).err()).contains("stops inside a line");
+        assertThat(versionOf(command + " --whole")).isEqualTo(2);
+    }
+
+    @Test
+    void aPipeThatMadeItsTableGetsThatOutcomeUnderItsKey() throws Exception {
+        String command = "acme/pipe-made - < <(cat rerun-a.csv) --idempotency-key ";
+        assertThat(List.of(versionOf(command + "made"), versionOf(command + "made")))
+                .containsOnly(1L);
+        upload(command + "other").expect(Exit.USAGE);
+    }
+
+    @Test
+    void aDeltaTablesFolderIsNotTakenForAnExport() throws Exception {
+        Files.createDirectories(almanac.home().resolve("delta/_delta_log"));
+        almanac.write("delta/1.csv", "sku,note\nk1,deleted\n");
+        assertThat(upload("acme/delta delta").expect(Exit.USAGE).err()).contains("Delta table");
     }
 
     @Test

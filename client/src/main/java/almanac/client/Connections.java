@@ -46,18 +46,23 @@ final class Connections {
                 reply.completeExceptionally(failure);
             }
         });
-        Runnable cancel = () -> reply.cancel(true);
-        cancels.add(cancel);
+        Runnable forget = atClose(() -> reply.cancel(true));
         reply.whenComplete((response, failure) -> {
-            cancels.remove(cancel);
+            forget.run();
             if (reply.isCancelled()) {
                 sent.cancel(true);
             }
         });
+        return reply;
+    }
+
+    /** Runs it at the closing, or now if that has been. Running the result takes that back. */
+    Runnable atClose(Runnable cancel) {
+        cancels.add(cancel);
         if (isClosed()) {
             cancel.run();
         }
-        return reply;
+        return () -> cancels.remove(cancel);
     }
 
     boolean isClosed() {

@@ -219,6 +219,15 @@ public final class Csv {
         return origin.mayEndUnnoticed();
     }
 
+    boolean hidesItsLastLine() {
+        return type.equals(CSV) && !encoding.isEmpty();
+    }
+
+    /** For a stream. Other formats show by themselves that they were cut inside a row. */
+    Csv inWholeLines() {
+        return type.equals(CSV) ? new Csv(() -> new WholeLines(origin.forCall()), type, encoding, progress) : this;
+    }
+
     /** Reads none of the bytes. -1 if it is unknown. */
     long length() {
         try {

@@ -60,7 +60,7 @@ final class CutFile {
             if (opening.isEmpty() || opening.get().json().has("version")) {
                 return opening.map(outcome -> new UploadResult(outcome.json()));
             }
-            Upload upload = table.upload(opening.get(), options);
+            Upload upload = table.upload(opening.get());
             upload.expectBytes(whole.length());
             try {
                 return Optional.of(commit(upload, partsOf(whole, opening.get().json())));

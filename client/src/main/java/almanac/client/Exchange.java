@@ -249,7 +249,9 @@ final class Exchange {
             attempt.node().noteSaved(System.nanoTime() - attempt.sentAtNanos());
         }
         if (response.isSuccess()) {
-            return call.isStreamed() ? response.watching(attempt.node(), patienceNanos) : response;
+            return call.isStreamed()
+                    ? response.watching(transport.connections(), attempt.node(), patienceNanos)
+                    : response;
         }
         failIfFileChanged();
         if (response.foreign() && !response.isPassing()) {

@@ -57,8 +57,8 @@ record Response(int status, HttpHeaders headers, JsonTree json, InputStream stre
         return new Response(status, head.headers(), problem.json(), InputStream.nullInputStream(), true);
     }
 
-    Response watching(HttpNode node, long patienceNanos) {
-        return new Response(status, headers, json, new WatchedStream(stream, node, patienceNanos), foreign);
+    Response watching(Connections http, HttpNode node, long patienceNanos) {
+        return new Response(status, headers, json, new WatchedStream(stream, http, node, patienceNanos), foreign);
     }
 
     boolean isSuccess() {

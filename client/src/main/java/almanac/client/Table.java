@@ -218,15 +218,42 @@ public final class Table {
 
     public UploadResult replace(Csv file, UploadOptions options) {
         UploadOptions begun = file.isSlowToRead() ? beginReplace(options) : options;
-        if (file.mayEndUnnoticed() && options.losesWhatIsMissing()) {
+        if (file.mayEndUnnoticed() && options.trustsItsFile()) {
             begun = options.keyed(this::newIdempotencyKey);
-            // The base comes first, so a table that is made later is a conflict. A retry must get its key's outcome,
-            // and the cluster is sure to tell of one only to a request with other options.
-            if (KnownFile.fixBase(transport, path + "/replace", begun.expectRows(1))) {
-                refuseStreamIfExists();
-            }
+            guardStream(begun);
         }
         return replaceBegun(file, begun);
+    }
+
+    /** The base comes first, so a table that is made later is a conflict. A retry must get its key's outcome. */
+    private void guardStream(UploadOptions keyed) {
+        if (!hasOutcome(keyed)) {
+            try {
+                refuseStreamIfExists();
+            } catch (RefusedException exists) {
+                // An earlier attempt may have made the table just now.
+                if (!hasOutcome(keyed)) {
+                    throw exists;
+                }
+            }
+        }
+    }
+
+    /**
+     * Whether a replace under these options' idempotency key has ended. If not, this fixes its base. The options must not have
+     * {@link UploadOptions#expectRows}.
+     */
+    public boolean hasOutcome(UploadOptions keyed) {
+        // The cluster is sure to tell of an outcome only to a request with other options.
+        return !KnownFile.fixBase(transport, path + "/replace", keyed.expectRows(1));
+    }
+
+    /** A stream's writer may have died inside a cell, which would then replace a whole one. Compression hides that. */
+    Csv guardedForMerge(Csv stream) {
+        if (stream.hidesItsLastLine()) {
+            throw untrustedStream();
+        }
+        return stream.inWholeLines();
     }
 
     /** A stream whose writer dies ends just like a whole file, and the rows that it lacks would be removed. */
@@ -239,11 +266,15 @@ public final class Table {
             }
             throw refused;
         }
-        throw new RefusedException(
+        throw untrustedStream();
+    }
+
+    private RefusedException untrustedStream() {
+        return new RefusedException(
                 Problem.of(
                         0,
                         "invalid_request",
-                        "A stream can't show that its writer got to the end, so part of a file might replace " + name
+                        "A stream can't show that its writer got to the end, so part of a file might go into " + name
                                 + ". Use Csv.ofOutput for a process, or pass expectRows. To trust the stream, use Csv.ofWhole."));
     }
 
@@ -297,7 +328,8 @@ public final class Table {
 
     public UploadResult merge(Csv file, UploadOptions options) {
         UploadOptions begun = file.isSlowToRead() ? beginMerge(options) : options;
-        return send("/merge", file.pinned(), begun);
+        Csv guarded = file.mayEndUnnoticed() && options.trustsItsFile() ? guardedForMerge(file) : file;
+        return send("/merge", guarded.pinned(), begun);
     }
 
     /** As {@link #openUpload}, for a merge. */
@@ -309,15 +341,14 @@ public final class Table {
     public Upload openUpload(UploadOptions options) {
         Response opening = transport.send(
                 options.applyTo(Call.write("POST", path + "/uploads")).expecting("upload"));
-        return upload(opening, options);
+        return upload(opening);
     }
 
-    Upload upload(Response opening, UploadOptions options) {
+    Upload upload(Response opening) {
         return upload(
                 opening.json().required("upload").asString(),
                 transport.crewOf(opening),
-                opening.builders().size(),
-                options.losesWhatIsMissing());
+                opening.builders().size());
     }
 
     /** The open uploads, and the last 20 that have ended within a day, refused ones too. The newest comes first. */
@@ -328,12 +359,11 @@ public final class Table {
 
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
-        return upload(id, null, 1, /* losesWhatIsMissing= */ true);
+        return upload(id, null, 1);
     }
 
-    private Upload upload(String id, @Nullable Crew crew, int builders, boolean losesWhatIsMissing) {
-        return new Upload(
-                transport, this, id, path + "/uploads/" + Call.segment(id), crew, builders, losesWhatIsMissing);
+    private Upload upload(String id, @Nullable Crew crew, int builders) {
+        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id), crew, builders);
     }
 
     /** A missing row is no error: its {@link RowReply#row()} is empty. */

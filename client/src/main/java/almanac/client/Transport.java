@@ -47,6 +47,10 @@ final class Transport {
         return options;
     }
 
+    Connections connections() {
+        return http;
+    }
+
     String token() {
         return token;
     }

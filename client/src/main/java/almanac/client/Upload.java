@@ -30,23 +30,12 @@ public final class Upload {
     private final @Nullable Crew crew;
     private final int builders;
 
-    /** Also true if the options are unknown. */
-    private final boolean losesWhatIsMissing;
-
     /** Parts that all share the link end together, and the store has nothing to do until then. */
     private final Semaphore leaving;
 
     private volatile long expectedBytes;
 
-    Upload(
-            Transport transport,
-            Table table,
-            String id,
-            String path,
-            @Nullable Crew crew,
-            int builders,
-            boolean losesWhatIsMissing) {
-        this.losesWhatIsMissing = losesWhatIsMissing;
+    Upload(Transport transport, Table table, String id, String path, @Nullable Crew crew, int builders) {
         this.builders = builders;
         this.leaving = new Semaphore(Math.max(FEWEST_LEAVING, LEAVING_A_BUILDER * builders), /* fair= */ true);
         this.crew = crew;
@@ -85,9 +74,21 @@ public final class Upload {
 
     /** @param options under an idempotency key, a repeat is refused unless it has the same bytes, even after the upload's end */
     public JsonTree putPart(int number, Csv part, WriteOptions options) {
-        if (part.mayEndUnnoticed() && losesWhatIsMissing && status().base() > 0) {
+        return send(number, part.mayEndUnnoticed() ? guarded(part) : part, options);
+    }
+
+    private Csv guarded(Csv stream) {
+        UploadStatus status = status();
+        if (status.trustsItsParts() && status.merges()) {
+            return table.guardedForMerge(stream);
+        }
+        if (status.trustsItsParts() && status.base() > 0) {
             table.refuseStreamIfExists();
         }
+        return stream;
+    }
+
+    private JsonTree send(int number, Csv part, WriteOptions options) {
         long length = part.length();
         // A stream may wait for another, and a compressed file for the one thread that unpacks it.
         AtomicBoolean hasTurn = new AtomicBoolean(length >= 0 && part.cuttable() != null && awaitTurn());

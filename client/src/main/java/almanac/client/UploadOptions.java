@@ -232,11 +232,9 @@ public final class UploadOptions {
         return new UploadOptions(query, write, true);
     }
 
-    /** Whether a file that was cut short would take rows out of the table. */
-    boolean losesWhatIsMissing() {
-        return !query.containsKey("expect_rows")
-                && !List.of("merge").equals(query.get("mode"))
-                && !List.of("true").equals(query.get("dry_run"));
+    /** Whether a file that was cut short would be committed. */
+    boolean trustsItsFile() {
+        return !query.containsKey("expect_rows") && !List.of("true").equals(query.get("dry_run"));
     }
 
     /** With a key of their own unless they have one, for an upload that takes more than one call. */

@@ -14,6 +14,15 @@ public record UploadStatus(JsonTree json) implements Reply {
         return json.required("base").asLong();
     }
 
+    /** Whether a part that was cut short would be committed. */
+    boolean trustsItsParts() {
+        return json.path("trusts_parts").asBoolean(true);
+    }
+
+    boolean merges() {
+        return json.path("merges").asBoolean(false);
+    }
+
     /** The numbers of the parts that are durable. */
     public List<Integer> parts() {
         return Json.list(json.path("parts"), JsonTree::asInt);

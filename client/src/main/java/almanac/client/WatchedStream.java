@@ -5,20 +5,28 @@ import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** A reply's body, whose reads fail once its node has frozen. No timeout of the HTTP client covers a body. */
+/** A reply's body, whose reads fail once its node has frozen or its client is closed. No timeout of the HTTP client covers a body, and before Java 21 no closing. */
 final class WatchedStream extends InputStream {
     private final InputStream body;
     private final HttpNode node;
     private final long patienceNanos;
+    private final Runnable forget;
     private boolean reading;
     private long readingSinceNanos;
     private boolean checkIsDue;
     private volatile boolean frozen;
 
-    WatchedStream(InputStream body, HttpNode node, long patienceNanos) {
+    WatchedStream(InputStream body, Connections http, HttpNode node, long patienceNanos) {
         this.body = body;
         this.node = node;
         this.patienceNanos = patienceNanos;
+        forget = http.atClose(() -> {
+            try {
+                body.close();
+            } catch (IOException ignored) {
+                // The connection is gone either way.
+            }
+        });
     }
 
     @Override
@@ -46,6 +54,7 @@ final class WatchedStream extends InputStream {
 
     @Override
     public void close() throws IOException {
+        forget.run();
         body.close();
     }
 

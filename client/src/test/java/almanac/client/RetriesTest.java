@@ -520,6 +520,29 @@ class RetriesTest {
     }
 
     @Test
+    void retryOfAStreamGetsTheOutcomeOfAnAttemptThatMadeTheTableJustThen() {
+        Table table = answering(
+                PATIENT, Answer.error(409, "file_unknown"), SAVED, Answer.error(422, "idempotency_key_reused"), SAVED);
+        assertThat(table.replace(Csv.of(() -> new ByteArrayInputStream(new byte[1])), SECOND_RUN)
+                        .version())
+                .isEqualTo(7);
+    }
+
+    /** From Java 21 on the JDK does that too, so this stream is none of its own. */
+    @Test
+    void closingTheClientEndsAReplyThatIsStillStreamed() throws IOException {
+        Connections http = new Connections(null);
+        try (InputStream body = new WatchedStream(
+                InputStream.nullInputStream(),
+                http,
+                new HttpNode(http, URI.create("http://unused")),
+                Long.MAX_VALUE / 2)) {
+            http.close();
+            assertThatThrownBy(body::read).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void exportThatIsCutShortFails() {
         Table table = answering(
                 PATIENT, Answer.ok("sku\na\n").with("Almanac-Version", "3").with("Promised-Bytes", "99"));

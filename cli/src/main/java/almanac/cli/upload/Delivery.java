@@ -185,6 +185,7 @@ final class Delivery {
                     || !bookmark.cutPipes().isEmpty()) {
                 boolean isGuarded = !bookmark.awaitsContent();
                 pipe.spool();
+                pipe.checkLastLine();
                 takeOverIfCut(pipe);
                 if (!identify(pipe) && !isGuarded) {
                     guard.run();
@@ -194,6 +195,11 @@ final class Delivery {
             discardOpened();
             bookmark.endUnsent();
             throw unsent;
+        }
+        if (mayGoInParts && bookmark.isOneRequest()) {
+            // The run that was cut off has left its parts open, which would hold up purges.
+            discardOpened();
+            var _ = Outcome.of(() -> open(pipe));
         }
         return isCuttable && !bookmark.isOneRequest() ? finish(pipe, open(pipe)) : inOneRequest(pipe);
     }

@@ -241,6 +241,11 @@ final class ManyFiles implements InParts {
     }
 
     private static List<Path> filesIn(Path folder) throws IOException {
+        if (Files.isDirectory(folder.resolve("_delta_log"))) {
+            throw new Failure(
+                    Exit.USAGE,
+                    folder + " is a Delta table, whose folder also holds the files of deleted rows. Export the table");
+        }
         List<Path> files;
         try (Stream<Path> all = Files.list(folder)) {
             files = all.filter(file -> !String.valueOf(file.getFileName()).matches("(?s)[._].*|.*\\.partial-\\d+"))

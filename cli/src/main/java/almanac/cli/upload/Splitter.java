@@ -33,6 +33,8 @@ final class Splitter implements AutoCloseable {
     private static final int LARGEST_READ_BYTES = 256 << 10;
     private static final int LARGEST_ZIPPED_BYTES = 4 << 20;
 
+    private static final int MOST_READS_BEYOND = 8;
+
     /** More would outrun the thread that cuts. */
     private static final ForkJoinPool INFLATING =
             new ForkJoinPool(Math.min(12, ForkJoinPool.getCommonPoolParallelism()));
@@ -57,6 +59,7 @@ final class Splitter implements AutoCloseable {
     private long offset;
     private int parts;
     private boolean finished;
+    private byte lastByte = '\n';
 
     private long sourceBytes;
     private long textBytes;
@@ -100,7 +103,7 @@ final class Splitter implements AutoCloseable {
         // Of rows that aren't kept only the length counts, so they may be overwritten.
         byte[] scratch = canReadAgain && isVerbatim ? new byte[readBytes] : null;
         long skipped = 0;
-        while (!text.ended() && !cutter.overflowed() && skipped + cutter.readyBytes() < partBytes) {
+        while (!text.ended() && !cutter.overflowed() && !isFull(skipped + cutter.readyBytes())) {
             skipped += scratch != null ? cutter.skipReady() : 0;
             cutter.add(read(scratch), text.ended());
         }
@@ -114,6 +117,16 @@ final class Splitter implements AutoCloseable {
         List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
         long bytes = skipped + rows.stream().mapToLong(Slice::length).sum();
         return bytes == 0 && parts > 0 ? null : part(scratch != null && !isEndless ? null : rows, bytes);
+    }
+
+    /** A part is read as a whole file, so it goes on past a row that would pass for a report's last line. */
+    private boolean isFull(long bytes) {
+        return bytes >= partBytes && (bytes >= partBytes + (long) MOST_READS_BEYOND * readBytes || cutter.mayEndHere());
+    }
+
+    /** Whether the text has been read to its end, and its last line has no line break. */
+    boolean endsInsideLine() {
+        return text.ended() && lastByte != '\n' && lastByte != '\r';
     }
 
     /** Whether the parts' rows are the source's own bytes. */
@@ -172,6 +185,9 @@ final class Splitter implements AutoCloseable {
         }
         text.requireWhole(1);
         textBytes += next.length();
+        if (next.length() > 0) {
+            lastByte = next.array()[next.to() - 1];
+        }
         expansion = (double) textBytes / Math.max(1, sourceBytes);
         return next;
     }

@@ -64,6 +64,7 @@ final class Transfer implements InParts {
     private final Meter meter = new Meter();
     private final Map<String, UploadOptions> begun = new HashMap<>();
     private @Nullable LineMap lineMap;
+    private boolean needsWholeLines;
 
     Transfer(Table table, Source source, FileOptions options, Pace pace, Progress progress) {
         this.table = table;
@@ -97,6 +98,34 @@ final class Transfer implements InParts {
 
     void spool() throws IOException {
         source.spool();
+    }
+
+    /** For a pipe whose writer may have died inside a cell. */
+    void demandWholeLines() {
+        needsWholeLines = true;
+    }
+
+    /** For a pipe that was spooled. */
+    void checkLastLine() throws IOException {
+        if (needsWholeLines && isCsv()) {
+            try (Source again = source.again();
+                    Splitter splitter = split(again)) {
+                while (splitter.next(/* canReadAgain= */ true) != null) {
+                    checkLastLine(splitter);
+                }
+            } catch (CsvFault | AlmanacException _) {
+                // Sending it tells where the flaw is.
+            }
+        }
+    }
+
+    private void checkLastLine(Splitter splitter) {
+        if (needsWholeLines && splitter.endsInsideLine()) {
+            throw refusal(
+                    "invalid_csv",
+                    source.name()
+                            + " stops inside a line, as if its writer had died. End its last line, or pass --whole to trust the pipe");
+        }
     }
 
     /** A pipe must have been spooled. */
@@ -187,6 +216,7 @@ final class Transfer implements InParts {
                 boolean isFile = source.stamp().isPresent();
                 return PartSender.send(pace.atOnce(upload, !(isFile && splitter.isVerbatim())), () -> {
                     Part part = splitter.next(isFile);
+                    checkLastLine(splitter);
                     upload.expectBytes(isFile ? (long) (sizeBytes * splitter.expansion()) : 0);
                     Runnable sending = part == null ? null : sending(upload, part, lines, needed.test(part.number()));
                     // A later run skips a saved part, so each must be of the content that was fingerprinted.

@@ -70,7 +70,7 @@ public final class UploadCommand extends TableCommand {
     @Option(
             names = "--whole",
             description = "Trust a pipe to bring the whole file. Without this or --expect-rows, a pipe can't replace a"
-                    + " table that exists, since its writer may have died.")
+                    + " table that exists, nor merge CSV that stops inside a line, since its writer may have died.")
     boolean whole;
 
     @Mixin
@@ -183,6 +183,9 @@ public final class UploadCommand extends TableCommand {
             Delivery delivery = delivery(table, bookmark, progress);
             if (source.stamp().isEmpty()) {
                 source.tellHeads(bookmark::note);
+                if (options.merge && isUnvouched(source)) {
+                    transfer.demandWholeLines();
+                }
                 result = delivery.by(() -> delivery.fromPipe(transfer, mayGoInParts, () -> guardPipe(table, source)));
             } else {
                 result = delivery.by(() -> delivery.ofFile(transfer, eachAsAPart(table, progress), mayGoInParts));
@@ -256,13 +259,24 @@ public final class UploadCommand extends TableCommand {
 
     /** A pipe whose writer dies ends just like a whole file, and the rows that it lacks would be removed. */
     private void guardPipe(Table table, Source source) {
-        boolean isSafe = whole || options.expectRows != null || options.merge || options.dryRun;
-        if (!isSafe && source.mayEndUnnoticed() && infoOf(table).isPresent()) {
+        if (!options.merge && isUnvouched(source) && infoOf(table).isPresent() && !hasGivenKeyAnOutcome(table)) {
             throw new Failure(
                     Exit.USAGE,
                     "a pipe can't show that its writer got to the end, so part of a file might replace " + table.name()
                             + ".\nRun the writer with --from 'COMMAND', or pass --expect-rows N. To trust the pipe: --whole");
         }
+    }
+
+    private boolean isUnvouched(Source source) {
+        return source.mayEndUnnoticed() && !whole && options.expectRows == null && !options.dryRun;
+    }
+
+    /** Its first run may be the one that made the table. */
+    private boolean hasGivenKeyAnOutcome(Table table) {
+        return idempotencyKey
+                .given()
+                .filter(key -> table.hasOutcome(options.toClient(options.query(), key)))
+                .isPresent();
     }
 
     private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) throws IOException {

@@ -192,6 +192,18 @@ class SplitterTest {
                 .hasMessageContainingAll("Line 30002", "aren't text");
     }
 
+    @Test
+    void noPartButTheLastEndsInARowThatLooksLikeAReportsLastLine() throws IOException {
+        for (int shift = 0; shift < 16; shift++) {
+            String file = "name\n" + "x".repeat(shift) + "plain\n(3 rows)\n".repeat(PART_BYTES / 3) + "last\n";
+            try (Splitter splitter = splitter(file.getBytes(UTF_8), false)) {
+                for (Part part = splitter.next(false); part != null; part = splitter.next(false)) {
+                    assertThat(text(part).lines().toList().getLast()).isIn("plain", "last");
+                }
+            }
+        }
+    }
+
     private static String rows(Random random) {
         StringBuilder rows = new StringBuilder();
         for (int row = 0; row < 30_000; row++) {

@@ -136,6 +136,7 @@ final class HeldEdits {
                         edit.columns(),
                         edit.put(),
                         edit.clash(),
+                        edit.agrees(),
                         edit.version(),
                         edit.tags().expiry()));
             }
@@ -179,6 +180,7 @@ final class HeldEdits {
                         columns,
                         entry.presence() == Entry.Presence.PRESENT,
                         clash,
+                        Notes.showAgreement(notes.get(key), table.base().presumed(), entry, file),
                         entry.version(),
                         EntryTags.decode(entry.tags())));
             }

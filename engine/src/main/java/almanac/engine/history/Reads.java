@@ -61,6 +61,7 @@ public final class Reads {
             List<String> columns,
             boolean put,
             boolean clash,
+            boolean agrees,
             long version,
             EntryTags tags) {}
 
@@ -206,6 +207,7 @@ public final class Reads {
             List<String> columns,
             boolean put,
             boolean clash,
+            boolean agrees,
             long version,
             EntryTags.@Nullable Expiry expiry) {}
 

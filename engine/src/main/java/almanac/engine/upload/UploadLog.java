@@ -90,7 +90,15 @@ public final class UploadLog {
         Upload upload = record(table, id).value();
         if (upload == null) {
             Outcome.Ended end = end(table, id);
-            return new UploadStatus(id, end.state(), end.base(), List.of(), UploadStatus.Work.NONE, end);
+            return new UploadStatus(
+                    id,
+                    end.state(),
+                    end.base(),
+                    /* trustsParts= */ false,
+                    /* merges= */ false,
+                    List.of(),
+                    UploadStatus.Work.NONE,
+                    end);
         }
         UploadWorkflow workflow = running.get(id);
         UploadStatus.Work work = workflow == null ? UploadStatus.Work.NONE : workflow.work();
@@ -102,6 +110,8 @@ public final class UploadLog {
                 id,
                 state,
                 upload.base(),
+                upload.plan().commits() && upload.options().ruleOptions().expectRows() == null,
+                upload.plan() instanceof UploadPlan.Merge,
                 List.copyOf(Part.sizes(node.catalog(), id).keySet()),
                 work,
                 null);

@@ -9,10 +9,19 @@ import org.jspecify.annotations.Nullable;
  * Where an upload is.
  *
  * @param parts the numbers of the parts that are saved, until it ends
+ * @param trustsParts whether it is open, and would commit parts that were cut short
+ * @param merges whether it is open, and a merge
  * @param end once it has ended
  */
 public record UploadStatus(
-        long upload, Upload.State state, long base, List<Integer> parts, Work work, Outcome.@Nullable Ended end) {
+        long upload,
+        Upload.State state,
+        long base,
+        boolean trustsParts,
+        boolean merges,
+        List<Integer> parts,
+        Work work,
+        Outcome.@Nullable Ended end) {
 
     /** Data files built so far, and in all. Both are 0 until building starts. */
     public record Work(int filesDone, int files) {

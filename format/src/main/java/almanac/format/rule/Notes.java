@@ -166,6 +166,25 @@ public final class Notes {
         return false;
     }
 
+    /** As {@link #showClash}, for a place with which a file has agreed. */
+    public static boolean showAgreement(@Nullable Value stored, Presumptions ofBase, Entry entry, @Nullable Row file) {
+        Presumed presumed = new Presumed(ofBase);
+        Notes known = new Notes(entry.cells().length).read(ValueAt.of(stored));
+        return IntStream.range(ROW, entry.cells().length).anyMatch(place -> {
+            long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];
+            Note note = known.of(place, version);
+            if (note != null) {
+                return note.agrees();
+            }
+            return version > 0
+                    && file != null
+                    && presumed.agreedMillis(version) != NO_AGREEMENT
+                    && (place == ROW
+                            ? entry.presence() == Entry.Presence.PRESENT
+                            : Arrays.equals(entry.cell(place), file.cells()[place]));
+        });
+    }
+
     /** Whether any note is of a clash, whatever has been edited since. */
     public static boolean mayShowClash(Value stored, int cellCount) {
         return Arrays.stream(new Notes(cellCount).read(ValueAt.of(stored)).notes)

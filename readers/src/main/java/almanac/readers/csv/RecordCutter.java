@@ -35,6 +35,9 @@ public final class RecordCutter {
     /** The last bytes of the text, after the header's line break at first. */
     private Slice tail = Slice.of(new byte[] {'\n'});
 
+    /** The same of the whole records. */
+    private Slice wholeTail = tail;
+
     public RecordCutter(Header header) {
         separator = header.separator();
         reportLines = header.reportLines();
@@ -62,7 +65,16 @@ public final class RecordCutter {
 
     /** Call after the last text. A {@link CsvFault} counts lines from the end of the file. */
     public void checkEnd() {
-        reportLines.refuseFooter(tail);
+        CsvFault footer = reportLines.faultOfFooter(tail);
+        if (footer != null) {
+            throw footer;
+        }
+    }
+
+    /** Whether a file that ends with what {@link #take} would remove passes {@link #checkEnd}. */
+    public boolean mayEndHere() {
+        cutRest();
+        return reportLines.faultOfFooter(wholeTail) == null;
     }
 
     private void cut(Slice slice, boolean mayHaveQuotes) {
@@ -149,6 +161,7 @@ public final class RecordCutter {
     private void keep(Slice slice) {
         if (slice.length() > 0) {
             whole.add(slice);
+            wholeTail = wholeTail.followedBy(slice.last(TAIL_BYTES)).last(TAIL_BYTES);
             wholeBytes += slice.length();
         }
     }

@@ -268,16 +268,18 @@ final class ReportLines {
     }
 
     /** In a single column a count looks like any row, but for being the last. The fault counts from the file's end. */
-    void refuseFooter(Slice tail) {
+    @Nullable
+    CsvFault faultOfFooter(Slice tail) {
         List<String> lines = tail.latin1().lines().toList();
         int last = lines.size() - 1;
         while (last > 0 && lines.get(last).isBlank()) {
             last--;
         }
         if (!skips && !keeps && last > 0 && isFooter(Slice.of(lines.get(last).getBytes(ISO_8859_1)))) {
-            throw new CsvFault(
+            return new CsvFault(
                     last - lines.size(), Problem.quote(lines.get(last)) + " looks like a report's last line." + CURE);
         }
+        return null;
     }
 
     private static boolean isLine(byte[] text, int at, int end, byte[] line) {

@@ -179,6 +179,7 @@ final class HistoryRoutes {
         EntryTags.Expiry expiry = mark.expiry();
         Map<String, Object> item = fields("key", mark.key(), "columns", mark.columns(), "put", mark.put());
         item.put("clash", mark.clash());
+        item.put("agrees", mark.agrees());
         item.put("version", mark.version());
         item.put(
                 "expires_in",

@@ -103,6 +103,8 @@ final class UploadReplies {
     static Reply status(UploadStatus status) {
         Map<String, Object> reply = state(status.upload(), status.state(), status.base());
         reply.put("parts", status.parts());
+        reply.put("merges", status.merges());
+        reply.put("trusts_parts", status.trustsParts());
         reply.put(
                 "progress",
                 fields(
