@@ -1,7 +1,7 @@
 # The page found, showed or promised something other than what was stored
 
 Names: web-6, web-8, web-10, web-12, web-13, web-14, page-shows-other-than-stored
-State: fixed
+State: open
 
 ## Who found it
 
@@ -27,7 +27,7 @@ Find also looks the key up. Undo clears the row and saves its earlier edits agai
 A cell that was put back to its exported value kept what an earlier round had saved, since `as_edits` is defined against the exported version. Comparing with the earlier save instead would undo it for anyone who starts
 from a fresh copy of the export. So the preview finds the cells that the same token saved from that export, and that the file has as exported, and asks whether to change them back (`second-round.js`).
 
-Undo could also end the clash of the row's other edits, or save the old value as a new edit, without a word. The API has no write that ends one cell's edit alone. So where Undo can't be exact, it now says what would differ, and writes nothing unless its user agrees.
+Undo could also end the clash of the row's other edits, or save the old value as a new edit, without a word. The API has no write that ends one cell's edit alone. So where Undo can't be exact, it now says what would differ, and writes nothing unless its user agrees. Asking is no fix, so that part stays open: see page-undo-not-exact. The rest, with all the `web-` names, is fixed.
 
 ## Cost
 

@@ -147,6 +147,42 @@ export function returnedExports() {
     });
   }
 
+  for (const [access, changes, hasRule, told] of /** @type {const} */ ([
+    ["edit", 1, true, "Did you change 1 row back?"],
+    ["edit", 12, false, "Did you change 1 row back?"],
+    ["write", 12, false, "Did you change 1 row back?"],
+    ["write", 12, true, "keeps what was saved"],
+  ])) {
+    it(`saves a second round of ${changes} changes with ${access} access${hasRule ? ", beside a broken rule" : ""}`, async () => {
+      await secondRound(access, changes, hasRule);
+      await see(told);
+      if (told.endsWith("?")) await button("No, keep what was saved").click();
+      await commit().click();
+      await see("Saved the changes as version 3");
+    });
+  }
+
+  it("asks about a large second round beside a broken rule", { todo: "second-round-not-compared" }, async () => {
+    await secondRound("write", 12, true);
+    await commit().or(button("No, keep what was saved")).waitFor();
+    assert.equal(await button("No, keep what was saved").count(), 1);
+  });
+
+  /**
+   * The first round's one change is taken back.
+   * @param {string} access
+   * @param {number} added how many rows
+   * @param {boolean} hasRule that an untouched row breaks
+   */
+  async function secondRound(access, added, hasRule) {
+    await openTable(HOSTS, (await cluster.call("POST", "/v1/tenants/acme/tokens", { access })).token);
+    if (hasRule) await cluster.call("PATCH", table, { rules: { team: { max_length: 4 } } });
+    await dropChanged(HOSTS.replace("gold", "typo"));
+    await commit().click();
+    await see("Saved the changes as version 2");
+    await dropChanged(HOSTS + Array.from({ length: added }, (_, at) => `new-${at},core,tin\n`).join(""));
+  }
+
   it("saves an export that removes more rows than the table allows, once its user has said that it is whole", async () => {
     await openTable();
     await cluster.call("PATCH", table, { max_removed_percent: 10 });

@@ -133,7 +133,7 @@ export function held() {
     });
   }
 
-  it("asks before an undo ends the clash of the row's other edit, and writes nothing on Cancel", async () => {
+  async function undoBesideClash() {
     await openTable();
     await colleagueSets("web-1", { team: "fixed" });
     await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,edge"));
@@ -142,11 +142,69 @@ export function held() {
     await press("Enter");
     await see("Saved as version 4");
     await press("Control+z");
+  }
+
+  it("keeps the clash of the row's other edit when it undoes its own", { todo: "page-undo-not-exact" }, async () => {
+    await undoBesideClash();
+    const saved = page.getByText("Saved as version 5").first();
+    await saved.or(button("Undo it anyway")).waitFor();
+    if (await button("Undo it anyway").isVisible()) await button("Undo it anyway").click();
+    await saved.waitFor();
+    assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
+  });
+
+  it("asks before an undo ends the clash of the row's other edit, and writes nothing on Cancel", async () => {
+    await undoBesideClash();
     await see("clash with the last file ends");
     await button("Cancel").click();
     await untilAllIsSent();
     assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
   });
+
+  for (const slip of ["gold", "fixed"]) {
+    it(`asks before the undo of a slip over “${slip}” forgets that a file has agreed with an edit`, async () => {
+      await openTable();
+      await colleagueSets("web-1", { team: "fixed" });
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,fixed"));
+      await cell("fixed").waitFor();
+      await typeInto(slip, "slip");
+      await press("Enter");
+      await see("Saved as version 4");
+      await press("Control+z");
+      await undoAnyway("A file has agreed with the row's edits");
+      await see("Saved as version 5");
+    });
+  }
+
+  it("asks before an undo puts an earlier edit over a file that has come since", async () => {
+    await openTable();
+    await colleagueSets("web-1", { team: "fixed" });
+    await cell("fixed").waitFor();
+    await typeInto("fixed", "slip");
+    await press("Enter");
+    await see("Saved as version 3");
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,edge"));
+    await press("Control+z");
+    await undoAnyway("A file has come since");
+    await see("Saved as version 5");
+  });
+
+  for (const remover of ["colleague", "file"]) {
+    it(`takes out the row that a ${remover} had removed, once adding it back is undone`, async () => {
+      await openTable();
+      await typeInto("gold", "slip");
+      await (remover === "file"
+        ? cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core,gold\n", ""))
+        : cluster.call("DELETE", `${table}/rows/web-1`));
+      const before = [await storedRows(), await heldCells()];
+      await press("Enter");
+      await button("Add it back").click();
+      await see("Saved as version 3");
+      await button("Undo").click();
+      await see("Saved as version 4");
+      assert.deepEqual([await storedRows(), await heldCells()], before);
+    });
+  }
 
   it("asks before an undo holds the old value, since no builder said what was held", async () => {
     await openTable();

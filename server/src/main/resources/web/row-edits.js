@@ -62,8 +62,9 @@ export function saveCell(table, key, seen, column, value) {
         decline: "Leave it deleted",
       };
       if (!(await confirm(question, () => changesTable([{ key, before: null, after: body }])))) return null;
+      const absence = await heldOf(table, key);
       const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
-      return { version, replaced: before, before: { columns: [column] } };
+      return { version, replaced: before, before: absence, addedBack: true };
     }
     if (!Object.hasOwn(row, column)) throw new Error(`The column ${brief(column)} was renamed or removed meanwhile.`);
     const theirs = cellOf(row, column);

@@ -6,7 +6,7 @@ import { guardAgainstLeaving } from "./leaving.js";
 import { addRow, deleteRow, saveCell } from "./row-edits.js";
 import { inTurn } from "./timing.js";
 import { dropUndo, toast, toastError, toastFrom } from "./toasts.js";
-import { undoDeletion, undoneDeletionText, undoPatch } from "./undo.js";
+import { undoAddingBack, undoDeletion, undoneDeletionText, undoPatch } from "./undo.js";
 import { messageOf } from "./words.js";
 
 export class RowWrites {
@@ -70,13 +70,25 @@ export class RowWrites {
     if (!saved) return;
     const edited = { ...seen, [column]: value };
     const takeBack = async () => {
-      const undone = await undoPatch(this.#table, key, column, value, saved);
+      const undone = saved.addedBack
+        ? await this.#takeOutAgain(key, edited, saved)
+        : await undoPatch(this.#table, key, column, value, saved);
       if (undone === true) return saveCell(this.#table, key, edited, column, saved.replaced);
       return undone ? { version: undone, replaced: value, before: { columns: [column] } } : null;
     };
     const undo = () => this.save(key, edited, column, saved.replaced, takeBack);
     const lasts = saved.before?.due ? ". The row's edits were to expire, and no longer will" : "";
     this.#announce(`Saved as version ${saved.version}${lasts}`, turn === this.#editsBegun ? undo : undefined);
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} row
+   * @param {import("./undo.js").Saved} saved
+   */
+  async #takeOutAgain(key, row, saved) {
+    const undone = await undoAddingBack(this.#table, key, saved);
+    return undone === true ? (await deleteRow(this.#table, key, row))?.version : undone;
   }
 
   /**

@@ -1,6 +1,7 @@
 // An export that is saved as edits a second time. A cell that has its exported value counts as untouched, so one that
 // its user has changed back would keep the first round's value. Only they know which they meant.
 
+import { hasCode } from "./api.js";
 import { changesTable, differs } from "./changes.js";
 import { actions, button, notice, paragraph, remark } from "./dom.js";
 import { listFates } from "./edits-report.js";
@@ -11,6 +12,16 @@ import { runUpload } from "./upload-run.js";
 const PAGE_ITEMS = 1000;
 const KEYS_PER_LOOKUP = 100;
 const MAX_SHOWN = 20;
+
+/** These judge a whole file, though only its changes are saved. */
+const OF_WHOLE_FILES = [
+  "rule_violation",
+  "too_few_rows",
+  "too_many_removed",
+  "empty_upload",
+  "schema_mismatch",
+  "conflict",
+];
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -38,15 +49,17 @@ async function earlierRounds(table, base, cancelled) {
 }
 
 /**
- * The edited rows in which the file differs from the table. Only a preview in which the file wins lists them all.
+ * The edited rows in which the file differs from the table. Only a preview in which the file wins lists them all, and it
+ * wins if it is declared to be made from the present version.
  * @param {Table} table
  * @param {File} file
  * @param {Query} options
  * @param {AbortSignal} cancelled
  */
 async function contradicted(table, file, options, cancelled) {
-  const asWhole = { as_edits: null, base: null, overwrite_edits: true, allow_shrink: true, allow_empty: true };
-  const dryRun = { ...options, ...asWhole, allow_schema_change: true, dry_run: true };
+  const asWhole = { as_edits: null, base: table.version, on_conflict: "rebase", dry_run: true };
+  const unguarded = { overwrite_edits: true, allow_shrink: true, allow_empty: true, allow_schema_change: true };
+  const dryRun = { ...options, ...asWhole, ...(app.grant?.access !== "edit" && unguarded) };
   const { upload, base: version } = await runUpload(table, file, dryRun, () => {}, cancelled);
   /** @type {RowChange[]} */
   const rows = [];
@@ -57,6 +70,28 @@ async function contradicted(table, file, options, cancelled) {
     rows.push(...page.edits.filter(({ kind }) => kind === "overwritten"));
     cursor = page.next_cursor;
   } while (cursor);
+  return { version, rows };
+}
+
+/**
+ * The same for the rows that those rounds saved, from a preview that shows all of the file's changes.
+ * @param {Table} table
+ * @param {number[]} rounds
+ * @param {Preview} preview
+ */
+async function sampled(table, rounds, { base, version, samples }) {
+  /** @type {Set<string>} */
+  const saved = new Set();
+  for (const round of rounds) for (const { key } of await table.changesIn(round)) saved.add(key);
+  const changed = new Map(samples.map(({ key, after }) => [key, after]));
+  /** @type {RowChange[]} */
+  const rows = [];
+  for (const left = [...saved]; left.length > 0; ) {
+    const keys = left.splice(0, KEYS_PER_LOOKUP);
+    const [present, exported] = await Promise.all([version, base].map((at) => table.rowsAt(at, keys)));
+    for (const [at, key] of keys.entries())
+      rows.push({ key, before: present[at], after: changed.has(key) ? (changed.get(key) ?? null) : exported[at] });
+  }
   return { version, rows };
 }
 
@@ -84,14 +119,22 @@ function takenBack({ key, before, after }, exported, was, became) {
  * @param {Table} table
  * @param {File} file
  * @param {Query} options those that save it as edits
+ * @param {Preview} preview
  * @param {AbortSignal} cancelled
- * @returns {Promise<{version: number, changes: RowChange[]} | null>} null if it has nothing as it was before an earlier round
+ * @returns {Promise<{version: number, changes: RowChange[]} | "unknown" | null>} null if it has nothing as it was before an earlier round
  */
-export async function changedBack(table, file, options, cancelled) {
+export async function changedBack(table, file, options, preview, cancelled) {
   const base = Number(options.base);
   const rounds = await earlierRounds(table, base, cancelled);
   if (rounds.length === 0) return null;
-  const { version, rows } = await contradicted(table, file, options, cancelled);
+  const compared =
+    preview.samples.length === preview.added + preview.changed + preview.removed
+      ? await sampled(table, rounds, preview)
+      : await contradicted(table, file, options, cancelled).catch((error) => {
+          if (!OF_WHOLE_FILES.some((code) => hasCode(error, code))) throw error;
+        });
+  if (!compared) return "unknown";
+  const { version, rows } = compared;
   const changes = [];
   for (let start = 0; start < rows.length; start += KEYS_PER_LOOKUP) {
     cancelled.throwIfAborted();
@@ -137,6 +180,14 @@ export async function changeBack(table, { version, changes }) {
     await table.commit("POST", "/edits", { body: { edits } });
   }
   return true;
+}
+
+export function uncomparedWarning() {
+  return notice(
+    "warn",
+    "Changes to this export were saved before",
+    paragraph("A cell that you have changed back keeps what was saved. Change such cells in a new export."),
+  );
 }
 
 /**

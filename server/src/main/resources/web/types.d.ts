@@ -145,11 +145,12 @@ interface EditMark {
   columns: string[];
   put: boolean;
   clash: boolean;
+  agrees: boolean;
   version: number;
   expires_in: number | null;
 }
 
-interface HeldEdit extends Omit<EditMark, "expires_in">, Authored {
+interface HeldEdit extends Omit<EditMark, "expires_in" | "agrees">, Authored {
   row: Row | null;
   file_row: Row | null;
   expires: string | null;

@@ -13,6 +13,9 @@ const PATIENCE_MILLIS = 10_000;
 const STAYS_HELD = "What was there before is saved as a new edit, so later files won't change it until you clear it.";
 const NO_DEADLINE = "The row's edits were to expire, and no longer will.";
 const ENDS_CLASH = "The row's clash with the last file ends, as if you had kept its edits.";
+const ENDS_AGREEMENT = "A file has agreed with the row's edits. That may be forgotten, and its next change be a clash.";
+const MISSES_FILE =
+  "A file has come since. The row's earlier edits count as newer than that file, and don't clash with it.";
 
 /**
  * @typedef {import("./table.js").Table} Table
@@ -21,16 +24,19 @@ const ENDS_CLASH = "The row's clash with the last file ends, as if you had kept 
  * @property {string[]} columns
  * @property {boolean} [put]
  * @property {boolean} [clash]
+ * @property {boolean} [agrees]
+ * @property {number} [version] of the last of them, if there are any
  * @property {number} [due] when they expire, by this browser's clock
  *
  * @typedef {object} Saved
  * @property {number} version
  * @property {Held | null} before null if that isn't known
+ * @property {boolean} [addedBack] whether the row was gone, and was put
  *
  * @typedef {object} Edit one of a batch, without its key
  * @property {string} op
  * @property {Row} [row]
- * @property {number} [expires_in]
+ * @property {number | "never"} [expires_in]
  */
 
 /**
@@ -62,7 +68,6 @@ export async function heldOf(table, key) {
 export async function undoPatch(table, key, column, value, saved) {
   const { before } = saved;
   const wasHeld = Boolean(before?.columns.includes(column));
-  if (wasHeld && !before?.due && !before?.clash) return true;
   return undo(table, key, saved, wasHeld, (row, mark, isLatest) => {
     if (!before || !row || cellOf(row, column) !== value) return null;
     if (before.due) return [putUntil({ ...row, [column]: saved.replaced }, before.due)];
@@ -91,6 +96,23 @@ export function undoDeletion(table, key, deleted) {
   });
 }
 
+/**
+ * A deletion or a file had taken the row out, before its user added it back.
+ * @param {Table} table
+ * @param {string} key
+ * @param {Saved} saved
+ * @returns {Promise<number | boolean>} the version, or else whether to delete the row
+ */
+export function undoAddingBack(table, key, saved) {
+  const { before } = saved;
+  return undo(table, key, saved, Boolean(before?.version), () => {
+    if (!before?.version) return before && [{ op: "clear" }];
+    return [{ op: "delete", expires_in: before.due ? secondsUntil(before.due) : "never" }];
+  });
+}
+
+const secondsUntil = (/** @type {number} */ due) => Math.max(1, Math.ceil((due - Date.now()) / 1000));
+
 const keyCells = (/** @type {Table} */ { description }) => [description?.key].flat().length;
 
 /**
@@ -99,7 +121,7 @@ const keyCells = (/** @type {Table} */ { description }) => [description?.key].fl
  * @returns {Edit}
  */
 function putUntil(row, due) {
-  return { op: "put", row, expires_in: Math.max(1, Math.ceil((due - Date.now()) / 1000)) };
+  return { op: "put", row, expires_in: secondsUntil(due) };
 }
 
 /**
@@ -143,9 +165,11 @@ async function undo(table, key, { version, before }, wasHeld, stepsBack) {
   const mark = marks?.get(key);
   const row = description && rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
   const steps = description && mark?.version === version ? stepsBack(row, mark, since === version) : null;
+  const missesFile = Boolean(before?.version) && (description?.replaced_at ?? 0) > version;
+  const forgotten = [before?.agrees && ENDS_AGREEMENT, missesFile && MISSES_FILE];
   if (steps) {
     const endsClash = before?.clash || (mark?.clash && steps.at(-1)?.op !== "clear");
-    if (!(await acceptsAll(table, [endsClash && ENDS_CLASH]))) return false;
+    if (!(await acceptsAll(table, [endsClash && ENDS_CLASH, ...forgotten]))) return false;
     const edits = steps.map((step, at) => ({ ...step, key, ...(at === 0 && { unchanged_since: since }) }));
     try {
       return await table.commit("POST", "/edits", { body: { edits } });
@@ -158,6 +182,7 @@ async function undo(table, key, { version, before }, wasHeld, stepsBack) {
     !wasHeld && STAYS_HELD,
     Boolean(before?.due) && NO_DEADLINE,
     before?.clash && !mark?.clash && ENDS_CLASH,
+    ...forgotten,
   ]);
 }
 
