@@ -1,7 +1,7 @@
 # After an outage, resent edits kept the cluster behind
 
 Names: record-known1
-State: open on machines with little time to spare. Only a timed run shows that, so it has no test that is expected to fail
+State: open on machines with little time to spare
 
 ## Who found it
 
@@ -36,4 +36,6 @@ One client's edits are bounded by 1,024 for each round trip: about 10,000 a seco
 
 ## Test
 
-`BacklogTest` of the client. Both of its tests fail without the bounds.
+`BacklogTest` of the client. Two of its tests fail without the bounds.
+
+`editsThatWaitedInTheClientTakeFewerRequestsThanEdits` is expected to fail. It counts the work that is left, since only a timed run shows the wait itself. Joining those edits needs a request in which each keeps its own key and outcome, which the API lacks. That was not tried.

@@ -17,7 +17,7 @@ The estimate counted the columns' names for each key, found or not.
 
 ## Fix
 
-It counts them for each row. What is left: each forwarded lookup of a batch still brings the names along, so 10,000 lookups in a table with 500 KB of names take tens of seconds through a node without a copy.
+It counts them for each row. Each forwarded lookup of a batch also brought the names along, so 10,000 lookups in a table with 500 KB of names took tens of seconds through a node without a copy. Since 4d7e65da they come once.
 
 ## Test
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.client.FakeHttpNode.Answer;
 import almanac.client.FakeHttpNode.Request;
+import almanac.reference.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,19 @@ class BacklogTest {
 
     @Test
     void editsBeyondTheBoundWaitInTheClientAndHoldUpNoOtherTable() {
+        editThroughAnOutage();
+    }
+
+    /** What is left of the backlog is its cost: the nodes must work off a request for each edit, beside the new ones. */
+    @Test
+    @KnownBug("record-known1")
+    void editsThatWaitedInTheClientTakeFewerRequestsThanEdits() {
+        editThroughAnOutage();
+
+        assertThat(node.requests.size()).as("requests").isLessThan(EditTurns.AT_ONCE + 100);
+    }
+
+    private void editThroughAnOutage() {
         ClientOptions patient = new ClientOptions(Duration.ofMinutes(5), Duration.ofMinutes(5));
         try (Almanac almanac = Almanac.connect(List.of(node.url()), "secret", patient)) {
             Table stuck = almanac.table("acme/prices");

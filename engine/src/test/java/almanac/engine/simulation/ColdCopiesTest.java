@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.format.cells.Keys;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -83,6 +84,18 @@ class ColdCopiesTest {
                                 .isCompletedWithValueMatching(
                                         answer -> !answer.copy().equals(node.id)));
             }
+        });
+    }
+
+    @Test
+    @KnownBug("overload-queues-without-end")
+    void copyThatSeemsWarmTakesNoEventLoopToAHungDisk() {
+        Scene.large(scene -> {
+            Machine node = loaded(scene);
+            node.disk.evicted = true;
+            node.disk.hang();
+
+            assertThat(onLoop(node)).as("what an event loop has read").isNull();
         });
     }
 
