@@ -26,7 +26,7 @@ Readiness alone can't stand for "healed": a node also gets ready by copying from
 What remains:
 
 - [Disks that were replaced in turn, and come back together](three-old-stores.md), which has since been fixed.
-- Nodes look every 100 ms whether they have settled. Until the first has, in a new cluster or at the first start after an upgrade, empty nodes are admitted as before.
+- Until the first node had settled, empty nodes were admitted as before. In a new cluster the folders' tags have closed that, since a node takes no write before the map names its folder. A third model showed it at the first start after an upgrade from 0.1.0: three empty nodes of four took writes, and the real disks were then refused. A node now notes a folder that it finds unused, so that a used one without a standing counts as `INHERITED`, and shows that the first start is over.
 
 ## Cost
 
@@ -34,4 +34,4 @@ Three disks that are really lost need the operator. So does a node that is added
 
 ## Test
 
-`EmptyStoresTest.storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas` failed before the fix. Two more there cover the command and disks that are lost in turn, and `AdmissionTest` the rule.
+`EmptyStoresTest.storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas` failed before the fix. Two more there cover the command and disks that are lost in turn, and `AdmissionTest` the rule. Its rows with `i` are the upgrade.

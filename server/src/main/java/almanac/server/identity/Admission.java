@@ -74,7 +74,7 @@ public final class Admission {
         this.folder = folder;
         this.witness = witness;
         this.store = store;
-        this.standing = Standing.of(folder);
+        this.standing = Standing.open(folder);
         this.tag = FolderTag.of(folder);
         endLapsedForce();
     }
@@ -395,7 +395,7 @@ public final class Admission {
         }
 
         boolean isPastFirstStart() {
-            // The folders of earlier releases have no standing, so only the map tells that others have come after them.
+            // If all folders are empty, only the map tells that others have come before them.
             return answers.values().stream().anyMatch(word -> !isForeign(word) && word.standing() != Standing.NEW)
                     || answers.entrySet().stream().anyMatch(answer -> isReplaced(answer.getKey(), answer.getValue()));
         }
@@ -424,6 +424,7 @@ public final class Admission {
                     && !isForeign(word)
                     && !isReplaced(node.id(), word)
                     && (word.standing() == Standing.SETTLED
+                            || word.standing() == Standing.INHERITED
                             || (word.standing() == Standing.NEW && word.seen() != null));
         }
 

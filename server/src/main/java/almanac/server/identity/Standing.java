@@ -1,22 +1,36 @@
 package almanac.server.identity;
 
 import almanac.server.disk.Disk;
+import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 
 /** How far a store node's folder can be relied on for its share of the objects. It is kept as an empty file. */
 public enum Standing {
     /** Without a mark it is empty. With one, it has been there from the store's start. */
     NEW,
+    /** An earlier release has used it, and left it no standing. It has no file. */
+    INHERITED,
     /** It joined a store that was in use, or came back to it, and may still lack objects. */
     HEALING,
     /** It holds its share, and the store is past its first start. */
     SETTLED;
 
-    static Standing of(Path folder) {
-        return Files.exists(SETTLED.fileIn(folder)) ? SETTLED : Files.exists(HEALING.fileIn(folder)) ? HEALING : NEW;
+    /** It must come before the store opens the folder, and notes one that has never been used as new. Blocks. */
+    static Standing open(Path folder) throws IOException {
+        for (Standing standing : List.of(SETTLED, HEALING, NEW)) {
+            if (Files.exists(standing.fileIn(folder))) {
+                return standing;
+            }
+        }
+        if (StoreService.hasUsed(folder)) {
+            return INHERITED;
+        }
+        NEW.saveIn(folder);
+        return NEW;
     }
 
     /** Blocks. */

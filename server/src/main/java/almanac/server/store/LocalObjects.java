@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class LocalObjects implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
 
-    private static final String FORMAT_AND_LOCK = "format-1";
+    static final String FORMAT_AND_LOCK = "format-1";
 
     private final Catalog catalog;
     private final HiddenRecords hidden = new HiddenRecords(record ->

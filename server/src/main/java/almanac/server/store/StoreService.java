@@ -18,6 +18,7 @@ import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,6 +146,11 @@ public final class StoreService implements AutoCloseable {
         }
         service.spawn("store-recover", service::recoverAndStartChores);
         return service;
+    }
+
+    /** Whether a store node of any release has opened the folder. */
+    public static boolean hasUsed(Path folder) {
+        return Files.exists(folder.resolve(LocalObjects.FORMAT_AND_LOCK));
     }
 
     /**

@@ -19,13 +19,16 @@ class AdmissionTest {
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, wiped though the map names its folder, marked, healing, settled, forced, replaced since, rolled back (b), stamped ahead of the map, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, wiped though the map names its folder, marked, inherited, healing, settled, forced, replaced since, rolled back (b), stamped ahead of the map, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
         "eeee, admitted",
         "eeem, admitted",
         "eee?, waits",
+        "iiii, admitted",
+        "eeii, admitted",
+        "eeei, refused",
         "es, admitted",
         "ees, admitted",
         "e?s, admitted",
@@ -100,8 +103,8 @@ class AdmissionTest {
             nodes.add(new NodeConfig(
                             id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
                     .in("zone-" + zone, null));
-            // An empty folder is judged before its node has a map.
-            if (kind != 'e') {
+            // An empty folder is judged before its node has a map, and the first releases' maps name no folder.
+            if (kind != 'e' && kind != 'i') {
                 lastUsed.put(id, LAST_USED);
             }
             if (kind != '?') {
@@ -113,17 +116,18 @@ class AdmissionTest {
 
     private Testimony word(char kind) {
         Point seen = switch (kind) {
-            case 'e', 'w', 'f' -> null;
+            case 'e', 'w', 'f', 'i' -> null;
             case 'o' -> history.begin(7);
             default -> own;
         };
         Standing standing = switch (kind) {
-            case 'e', 'w', 'm', 'u' -> Standing.NEW;
+            case 'e', 'w', 'm' -> Standing.NEW;
+            case 'i', 'u' -> Standing.INHERITED;
             case 'h' -> Standing.HEALING;
             default -> Standing.SETTLED;
         };
         FolderTag tag = switch (kind) {
-            case 'e', 'w', 'f', 'u' -> null;
+            case 'e', 'w', 'f', 'i', 'u' -> null;
             case 'r' -> FolderTag.random();
             case 'b' -> LAST_USED.at(49);
             case 'a' -> LAST_USED.at(51);
