@@ -9,6 +9,7 @@ import almanac.server.identity.Refusal;
 import almanac.server.identity.StoreMarks;
 import almanac.server.identity.Testimony;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ final class BucketMark implements StoreMarks {
     private final String key;
     private final String holder;
     private volatile boolean isExpected;
+    /** The mark as it was last seen in this node's era. */
+    private volatile @Nullable Held own;
 
     BucketMark(S3ObjectStore store, S3Settings settings) {
         this.store = store;
@@ -69,14 +72,40 @@ final class BucketMark implements StoreMarks {
     /**
      * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss
      * counts only if the mark is beside it. A caller that never had the mark, such as a recovery, isn't held to that.
+     * It must also be of the caller's era, or a group that is cut off would confirm writes beside its successor.
      */
     void requireStillThere(S3Client client, Consumer<AwsRequestOverrideConfiguration.Builder> limit) {
         try {
             if (isExpected) {
-                client.headObject(head -> head.bucket(bucket).key(key).overrideConfiguration(limit));
+                String tag = client.headObject(
+                                head -> head.bucket(bucket).key(key).overrideConfiguration(limit))
+                        .eTag();
+                requireOwnEra(client, tag);
             }
         } catch (NoSuchKeyException _) {
             throw ErrorCode.UNAVAILABLE.because(Refusal.ofLostMark(holder).getMessage() + ".");
+        }
+    }
+
+    private void requireOwnEra(S3Client client, @Nullable String tag) {
+        Held last = own;
+        if (last == null || Objects.equals(last.tag(), tag)) {
+            return;
+        }
+        Held held = get(client);
+        if (held == null || !held.point().sharesEra(last.point())) {
+            Refusal refusal =
+                    held == null ? Refusal.ofLostMark(holder) : Refusal.of(last.point(), holder, held.point());
+            throw ErrorCode.UNAVAILABLE.because(refusal.getMessage() + ".");
+        }
+        noteOwn(held);
+    }
+
+    /** Answers may overtake each other. */
+    private synchronized void noteOwn(Held held) {
+        Held last = own;
+        if (last == null || !last.point().supersedes(held.point())) {
+            own = held;
         }
     }
 
@@ -91,6 +120,7 @@ final class BucketMark implements StoreMarks {
                     put(client, point, held);
                 } else if (point.sharesEra(requireNonNull(held).point())) {
                     expect();
+                    noteOwn(held);
                     return true;
                 } else {
                     throw Refusal.of(point, holder, held.point());

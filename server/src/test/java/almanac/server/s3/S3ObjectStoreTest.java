@@ -159,6 +159,27 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void putIsNotConfirmedOnceAnotherEraHasTheBucket() {
+        History history = new History();
+        Point first = history.begin(100);
+        try (S3ObjectStore cutOff = under("rivals");
+                S3ObjectStore other = under("rivals")) {
+            Runnable put = () ->
+                    cutOff.put("pack/a", new byte[1], ObjectStore.Lane.PROMPT).join();
+            cutOff.mark().advance(first).join();
+            other.mark().advance(first.at(120)).join();
+            put.run();
+
+            Point second = history.restart(first.at(120), 500);
+            other.mark().advance(second).join();
+            assertThatThrownBy(put::run).hasCauseInstanceOf(AlmanacException.class);
+
+            cutOff.mark().advance(second).join();
+            put.run();
+        }
+    }
+
+    @Test
     void bucketThatHasLostItsMarkProvesNoAbsence() {
         Point point = new History().begin(100);
         try (S3ObjectStore emptied = under("unmounted");
