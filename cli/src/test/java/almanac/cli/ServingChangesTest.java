@@ -119,6 +119,10 @@ class ServingChangesTest {
 
             almanac.ok("cluster remove --dir data serve-1");
 
+            assertThat(LocalCluster.open(cluster.config().folder()).config().named(List.of("serve-3")))
+                    .as("a seed in the place of the removed one")
+                    .singleElement()
+                    .matches(NodeConfig::runsElsewhere);
             assertThat(holders()).containsOnly("serve-2", "serve-3");
             assertThat(almanac.ok("get --dir other acme/t a").out()).contains("one");
             assertThat(cluster.process("node-1")).contains(first);

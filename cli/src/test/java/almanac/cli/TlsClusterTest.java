@@ -14,10 +14,15 @@ import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.TableName;
 import almanac.client.UnavailableException;
+import almanac.engine.core.Role;
+import almanac.engine.members.Requests;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
 import almanac.server.config.TlsFiles;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.ClusterCalls;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
 import java.net.Socket;
@@ -97,9 +102,22 @@ class TlsClusterTest {
             renewal.finish().expect(Exit.OK);
             assertThat(certificate).exists();
             backup.finish().expect(Exit.OK);
+            assertJoinedHostIsCertified(cli, config);
         } finally {
             cluster.retire();
         }
+    }
+
+    private static void assertJoinedHostIsCertified(Installation cli, ClusterConfig config) throws Exception {
+        try (ClusterCalls calls = new ClusterCalls(config, PeerNetwork.forOperator(config))) {
+            NodeConfig joined = ClusterFiles.next(
+                    config.under(calls.welcome().members()),
+                    new ClusterFiles.Member("127.0.0.2", List.of(Role.SERVE)),
+                    FreePorts.find());
+            calls.request(new Requests.Add(joined.entry()));
+        }
+        cli.ok("cluster certify --dir data");
+        assertThat(TlsFiles.of(config, "127.0.0.2").certificate()).exists();
     }
 
     @Test

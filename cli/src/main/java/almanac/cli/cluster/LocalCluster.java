@@ -1,12 +1,14 @@
 package almanac.cli.cluster;
 
 import almanac.client.Authorities;
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
+import almanac.server.config.SavedMembers;
 import almanac.server.config.TlsFiles;
 import almanac.server.node.NodeFolder;
 import almanac.server.pointer.PointerService;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine, one process a node. The processes outlive this one. Failures that an operator can mend are
@@ -88,11 +91,17 @@ public final class LocalCluster {
         return ClusterFiles.read(config.folder().resolve(ClusterConfig.FILE));
     }
 
-    /** Takes a node that has left the cluster out of cluster.json. */
-    void forget(String id) throws IOException {
+    /** Takes a node that has left the cluster out of cluster.json. It may be the last seed, so the members that the file lacks are added. */
+    void forget(String id, @Nullable Membership members) throws IOException {
         ClusterConfig file = readFile();
+        ClusterConfig next = file;
+        for (NodeConfig member : file.under(members).nodes()) {
+            if (file.named(List.of(member.id())).isEmpty()) {
+                next = next.plus(member);
+            }
+        }
         if (!file.without(id).equals(file)) {
-            file.without(id).write();
+            next.without(id).write();
         }
     }
 
@@ -277,7 +286,7 @@ public final class LocalCluster {
                     // Its removal outlasted the command that began it.
                     if (health.isRetired()) {
                         stop(List.of(node));
-                        forget(node.id());
+                        forget(node.id(), SavedMembers.of(config, node).read());
                         nodes.remove(node);
                         waiting.remove(node);
                     }

@@ -153,7 +153,7 @@ public final class MemberChanges implements AutoCloseable {
         if (machines.runsHere(node) || Ports.isListening(node)) {
             machines.stop(node);
         }
-        processes.forget(id);
+        processes.forget(id, before);
     }
 
     /** Starts the nodes that are stopped, ends the changes that are under way, and restarts the others, or those that need it. */

@@ -23,8 +23,7 @@ public record SavedMembers(Path file) {
         return new SavedMembers(cluster.folderOf(node).resolve("members"));
     }
 
-    @Nullable
-    Membership read() {
+    public @Nullable Membership read() {
         try {
             if (Files.notExists(file)) {
                 return null;
