@@ -199,6 +199,23 @@ class BackupTargetTest {
     }
 
     @Test
+    void followerOutlastsAFaultJustAfterItsFirstPoint() throws Exception {
+        try (FakeBucket bucket = new FakeBucket(true)) {
+            bucket.beforeEachCall(call -> {
+                if (begun.size() == 1 && call.key().isEmpty()) {
+                    bucket.change(begun.getFirst().replace("s3://backups/", ""), _ -> null);
+                }
+            });
+
+            Future<?> follower = follow(() -> bucket.target("prod", "any"));
+
+            Installation.await("it begins again", () -> begun.size() > 1 || follower.isDone());
+            assertThat(follower.cancel(true)).isTrue();
+            threads.close();
+        }
+    }
+
+    @Test
     void otherProgramsFilesInATargetAreLeftAlone() throws Exception {
         Path objects = Files.createDirectories(home.resolve("saved/objects"));
         List<Path> others = List.of(objects.resolve("invoice.pdf"), objects.resolve("download.partial"));

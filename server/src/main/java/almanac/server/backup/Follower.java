@@ -96,7 +96,7 @@ public final class Follower {
 
     private void run() throws IOException, InterruptedException {
         boolean isBehind = false;
-        for (boolean isFirst = true; ; isFirst = false) {
+        while (true) {
             long startNanos = System.nanoTime();
             try {
                 round();
@@ -105,7 +105,7 @@ public final class Follower {
                 }
                 isBehind = false;
             } catch (IOException | RuntimeException e) {
-                if (isFirst) {
+                if (chain == null) {
                     throw e;
                 }
                 isBehind = true;
