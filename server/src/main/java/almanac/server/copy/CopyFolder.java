@@ -329,6 +329,7 @@ public final class CopyFolder implements MappedFiles {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
+                        mappings.awaitDiscards();
                         mappings.requireRoom();
                         return load.from(path);
                     } catch (IOException | RuntimeException e) {

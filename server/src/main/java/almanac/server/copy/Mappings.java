@@ -8,11 +8,12 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,11 @@ final class Mappings {
     private final Map<Path, Mapping> mapped = new ConcurrentHashMap<>();
     private final Map<Path, Long> large = new ConcurrentHashMap<>();
 
-    /** For each file, how many loads and mappings are using it. Guards their deletion. */
-    private final Map<Path, Integer> users = new HashMap<>();
+    /** For each file, how many loads and mappings are using it. */
+    private final Map<Path, Integer> users = new ConcurrentHashMap<>();
+
+    /** Held while the disk is used, which may hang, and so never taken by a task. */
+    private final Lock discarding = new ReentrantLock();
 
     private long nextUnmapNanos = System.nanoTime();
 
@@ -72,19 +76,30 @@ final class Mappings {
         }
     }
 
-    /** Is matched by one {@link #release} if the file gets mapped, and otherwise by one {@link #leave}. */
-    synchronized void enter(Path path) {
+    /** Is matched by one {@link #release} if the file gets mapped, and otherwise by one {@link #leave}. It never waits. */
+    void enter(Path path) {
         users.merge(path, 1, Integer::sum);
     }
 
-    synchronized void leave(Path path) {
+    /** Comes between {@link #enter} and the first use of that file, whose discarding may have begun before. */
+    void awaitDiscards() {
+        discarding.lock();
+        discarding.unlock();
+    }
+
+    void leave(Path path) {
         users.computeIfPresent(path, (_, count) -> count == 1 ? null : count - 1);
         discardIfUnused(path);
     }
 
-    synchronized void discardIfUnused(Path path) {
-        if (!users.containsKey(path)) {
-            disk.discard(path);
+    void discardIfUnused(Path path) {
+        discarding.lock();
+        try {
+            if (!users.containsKey(path)) {
+                disk.discard(path);
+            }
+        } finally {
+            discarding.unlock();
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public final class Trash implements AutoCloseable {
             new TreeSet<>(Comparator.comparingLong(Spare::bytes).thenComparingLong(Spare::number));
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("trash").factory());
-    private long numbers;
+    private final AtomicLong numbers = new AtomicLong();
     private long heldBytes;
     private long blankBytes;
     private long bytesPerSecond;
@@ -79,7 +80,7 @@ public final class Trash implements AutoCloseable {
         try (DirectoryStream<Path> left = Files.newDirectoryStream(folder, Trash::holds)) {
             for (Path path : left) {
                 long number = Long.parseLong(path.getFileName().toString().substring(PREFIX.length()));
-                numbers = Math.max(numbers, number);
+                numbers.accumulateAndGet(number, Math::max);
                 keep(new Spare(Files.size(path), number));
             }
         }
@@ -160,10 +161,10 @@ public final class Trash implements AutoCloseable {
         timer.close();
     }
 
-    /** On a full disk even a new name may find no room. */
-    private synchronized boolean moveIn(Path file, boolean isBlank) {
+    /** On a full disk even a new name may find no room. It holds no lock, since tasks ask for the sizes, and a disk may hang. */
+    private boolean moveIn(Path file, boolean isBlank) {
         try {
-            Spare spare = new Spare(Files.size(file), ++numbers, isBlank);
+            Spare spare = new Spare(Files.size(file), numbers.incrementAndGet(), isBlank);
             Files.move(file, pathOf(spare));
             keep(spare);
             return true;
