@@ -35,7 +35,7 @@ A barrier for each such lookup was dropped, since it would refuse them all in an
 
 ## A node that starts without a barrier
 
-Such a node had no floor at all. Another model found three ways for it to go back, in the simulation.
+Such a node had no floor at all. Another model found three ways for it to go back, in the simulation. It showed the first and a like of the third on real processes too, with the store nodes paused: version 2 and then 1 before the fix, and 503 after it.
 
 | The node | What it did | Now |
 |---|---|---|

@@ -22,7 +22,11 @@ A serving node's caches have a thirty-second of the heap each, as with several r
 The same cluster then lived through that load twice, and answered 200 or 429.
 
 On paper, the bounds of nodes that only commit, store or hold pointers still passed the heap when all were full beside a full map. A later model made those add up too. A committer's caches have a sixteenth each, and the others' a thirty-second.
-The map has two fifths of the heap, and a quarter on a store node. No such node was filled on a cluster, before or after.
+The map has two fifths of the heap, and a quarter on a store node.
+
+Another model then filled a committer and a pointer node of 256 MB each, which refused more at 69,200 tables. For 150 s, 96 clients sent them and a store node lookups of 1 to 12 MB, edits of 30 KB and 1 MB, pages and placements.
+All three lived, and answered 200 or 429, but for four 503s. Afterwards 81 MB were live on the committer, and 94 on the pointer node. That was one run, of 3,400 requests on three busy cores.
+The store node was not filled with objects, and the former shares were not run.
 
 ## Cost
 

@@ -6,8 +6,8 @@ import almanac.engine.copy.Copy;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.node.Node;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,8 +26,8 @@ final class ColdReads {
     private final Copies copies;
     private final Budget budget;
 
-    /** Since when, the oldest first. */
-    private final SequencedMap<CompletableFuture<?>, Long> leftBehind = new LinkedHashMap<>();
+    /** When each of the reads was left behind that have yet to end, the oldest first. */
+    private final Deque<Long> leftBehind = new ArrayDeque<>();
 
     ColdReads(Node node, Copies copies, Budget budget) {
         this.node = node;
@@ -64,14 +64,14 @@ final class ColdReads {
 
     private boolean isStalled() {
         return !leftBehind.isEmpty()
-                && (!copies.isDiskSound()
-                        || node.nowMillis() - leftBehind.firstEntry().getValue() > STALLED_MILLIS);
+                && (!copies.isDiskSound() || node.nowMillis() - leftBehind.getFirst() > STALLED_MILLIS);
     }
 
     private AlmanacException leaveBehind(Copy copy, CompletableFuture<?> reading) {
-        leftBehind.put(reading, node.nowMillis());
+        Long sinceMillis = node.nowMillis();
+        leftBehind.add(sinceMillis);
         copy.warmth.stayColdDuring(reading, copies.diskWaits());
-        reading.whenComplete((_, _) -> node.scheduler().start("late read", () -> leftBehind.remove(reading)));
+        reading.whenComplete((_, _) -> node.scheduler().start("late read", () -> leftBehind.remove(sinceMillis)));
         return stalled();
     }
 

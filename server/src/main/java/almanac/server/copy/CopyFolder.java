@@ -329,8 +329,7 @@ public final class CopyFolder implements MappedFiles {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        mappings.awaitDiscards();
-                        mappings.requireRoom();
+                        mappings.beginLoad();
                         return load.from(path);
                     } catch (IOException | RuntimeException e) {
                         mappings.leave(path);

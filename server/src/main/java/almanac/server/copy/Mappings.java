@@ -69,7 +69,7 @@ final class Mappings {
         }
     }
 
-    void requireRoom() throws CopyDisk.FullException {
+    private void requireRoom() throws CopyDisk.FullException {
         if (mapped.size() >= most) {
             throw new CopyDisk.FullException("the node has mapped " + most + " files, which is all that it may;"
                     + " drop tables, add serving nodes, or raise vm.max_map_count and restart it");
@@ -82,9 +82,13 @@ final class Mappings {
     }
 
     /** Comes between {@link #enter} and the first use of that file, whose discarding may have begun before. */
-    void awaitDiscards() {
+    void beginLoad() throws CopyDisk.FullException {
         discarding.lock();
-        discarding.unlock();
+        try {
+            requireRoom();
+        } finally {
+            discarding.unlock();
+        }
     }
 
     void leave(Path path) {
