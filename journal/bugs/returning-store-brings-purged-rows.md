@@ -1,7 +1,7 @@
 # A store node that returned after long gave purged rows back to its peers
 
 Names: returning-store-brings-purged-rows
-State: fixed
+State: open. The rows are erased again at once, but still reach the peers
 
 ## Who found it
 
@@ -19,10 +19,14 @@ The cleaner erases such objects again only while the erasure's record exists, an
 
 The record stays until every store member is back and has reconciled, and the cleaner has since been over the whole store twice. The peers still copy the objects first, since they can't tell garbage from an object that they have lost.
 
+A third model ran it on real processes: one of four store nodes was replaced, six tables were purged, the history passed, and the others restarted. On its return all three peers got purged rows, and 15 s later no node had any.
+
+That copying is open, and no fix was built. A peer could pass over old objects of a node that returns, but a returned disk must also mend a table that has lost a file, and only the cleaner can tell the two apart.
+
 ## Cost
 
 One small record for each purged table stays in the map while a store node is away, until it returns or is removed.
 
 ## Test
 
-`ReturningStoreTest`.
+`ReturningStoreTest`. `StoreNodeFaultTest.repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted` is expected to fail.

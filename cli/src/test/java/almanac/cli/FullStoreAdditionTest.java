@@ -23,8 +23,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreAdditionTest {
     /** Each has a large file. With so many, none of four nodes holds nearly all. */
@@ -49,14 +50,24 @@ class FullStoreAdditionTest {
         cluster().retire();
     }
 
-    @Test
-    void newNodeRelievesOneThatRebootedWithNoRoomForItsShare() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newNodeRelievesOneThatRestartedWithNoRoomForItsShare(boolean keepsItsProof) throws Exception {
+        for (NodeConfig store : cluster().config().with(Role.STORE)) {
+            Installation.await("it has noted that it lacks nothing", () -> RestartsTest.isWhole(proofsOf(store.id())));
+        }
         cluster().kill("store-3");
         upload();
         ClusterConfig config = set("store_capacity_bytes", dataBytesOf("store-1"));
         cluster().down();
-        // With proof that it has lost nothing, it would be ready before peers that are slow to start.
-        ProofFolder.of("store-3", config.folderOf(config.node("store-3"))).forget();
+        if (keepsItsProof) {
+            // With proof that it has lost nothing, it would be ready before peers that are slow to start.
+            cluster().launch("node-1");
+            cluster().launch("store-2");
+            cluster().start("store-1");
+        } else {
+            proofsOf("store-3").forget();
+        }
         for (NodeConfig node : config.nodes()) {
             cluster().launch(node.id());
         }
@@ -78,6 +89,11 @@ class FullStoreAdditionTest {
 
         assertThat(cluster().config().with(Role.STORE)).hasSize(4);
         assertThat(almanac.ok("export acme/t0 --dir data").out().lines()).hasSize(1 + ROWS);
+    }
+
+    private ProofFolder proofsOf(String id) {
+        ClusterConfig config = cluster().config();
+        return ProofFolder.of(id, config.folderOf(config.node(id)));
     }
 
     private void upload() {

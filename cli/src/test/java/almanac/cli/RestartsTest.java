@@ -101,7 +101,7 @@ class RestartsTest {
         }
     }
 
-    private static boolean isWhole(ProofFolder proofs) throws IOException {
+    static boolean isWhole(ProofFolder proofs) throws IOException {
         return proofs.read("store").orElseThrow().getLong(3 * Long.BYTES) != 0;
     }
 

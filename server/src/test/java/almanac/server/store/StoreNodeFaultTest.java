@@ -184,11 +184,24 @@ class StoreNodeFaultTest extends StoreScenario {
 
     @Test
     void repairDoesNotBringBackWhatWasDeletedWhileANodeWasAway() {
+        assertDeletedObjectsAreNotCopied(false);
+    }
+
+    @Test
+    @KnownBug("returning-store-brings-purged-rows")
+    void repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted() {
+        assertDeletedObjectsAreNotCopied(true);
+    }
+
+    private void assertDeletedObjectsAreNotCopied(boolean othersRestart) {
         start(3, Map.of());
         putSome("doomed");
         IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
         cluster.stop(2);
         cluster.client().delete(List.copyOf(saved.keySet())).join();
+        if (othersRestart) {
+            cluster.stopAll();
+        }
         cluster.startAll();
         // Arrivals are followed in order, so once this is copied all before it have been considered.
         putOnlyAt(2, "marker", new byte[1]);
