@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,7 @@ final class Faults {
     private static final Duration SCRUB_PASS = Duration.ofSeconds(7);
 
     private static final int DAMAGE_ROUNDS = 8;
+    private static final String FOLDING = "Folding";
     private static final int MOST_NIGHTS_TO_A_FOLD = 30;
     private static final Duration FOLD_DELAY = Duration.ofSeconds(2);
     private static final Duration HOLD_LIMIT = Duration.ofSeconds(20);
@@ -160,31 +164,42 @@ final class Faults {
         Lock turn = scene.workload().nightlyTurn();
         turn.lockInterruptibly();
         try {
-            boolean folds = causeFold();
-            if (!folds) {
+            Optional<Node> folding = causeFold();
+            if (folding.isEmpty()) {
                 scene.missed(Kind.KILL_IN_FOLD, "no fold began");
+                make(Kind.KILL);
+                return;
             }
             scene.sleep(0, 400);
-            make(folds ? Kind.KILL_IN_FOLD : Kind.KILL, victims(Kind.KILL_IN_FOLD));
+            make(
+                    Kind.KILL_IN_FOLD,
+                    scene.random().nextInt(3) > 0
+                            ? List.of(folding.get())
+                            : oneOf("commit", "serve", "pointer", "store"));
         } finally {
             turn.unlock();
         }
     }
 
-    /** Returns whether a builder has begun to fold the nightly table's differences. */
-    private boolean causeFold() throws IOException, InterruptedException {
+    /** Returns the builder that has begun to fold the nightly table's differences. */
+    private Optional<Node> causeFold() throws IOException, InterruptedException {
         for (int night = 0; night < MOST_NIGHTS_TO_A_FOLD; night++) {
-            long before = local.countLogLines("build", "Folding");
+            Map<Node, Long> earlierFolds = new HashMap<>();
+            for (Node builder : local.cluster().withRole("build")) {
+                earlierFolds.put(builder, local.countLogLines(builder, FOLDING));
+            }
             scene.workload().sendNightlyFile();
             long endMicros = scene.nowMicros() + FOLD_DELAY.toSeconds() * 1_000_000;
             while (scene.nowMicros() < endMicros) {
-                if (local.countLogLines("build", "Folding") > before) {
-                    return true;
+                for (Map.Entry<Node, Long> builder : earlierFolds.entrySet()) {
+                    if (local.countLogLines(builder.getKey(), FOLDING) > builder.getValue()) {
+                        return Optional.of(builder.getKey());
+                    }
                 }
                 Thread.sleep(50);
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     private List<Node> victims(Kind kind) {
@@ -200,7 +215,7 @@ final class Faults {
             case FAULT_IN_INDEX, FAULT_IN_REBASE, DAMAGE_COPY, STREAM_KILL_COPY, STREAM_NEW_COPY, STREAM_DAMAGE_COPY ->
                 oneOf("serve");
             case DAMAGE_STORE, STREAM_KILL_STORE -> oneOf("store");
-            case KILL_AT_COMMIT, PAUSE_AT_COMMIT, KILL_IN_FOLD ->
+            case KILL_AT_COMMIT, PAUSE_AT_COMMIT ->
                 oneOf("build", "build", "build", "commit", "serve", "pointer", "store");
             default -> oneOf("pointer", "store", "commit", "build", "serve");
         };

@@ -220,12 +220,18 @@ public final class LocalCluster implements AutoCloseable {
     long countLogLines(String role, String text) throws IOException {
         long count = 0;
         for (Node node : cluster.withRole(role)) {
-            try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder.resolve("logs"), node.id() + ".*.log")) {
-                for (Path log : logs) {
-                    count += Files.readAllLines(log, ISO_8859_1).stream()
-                            .filter(line -> line.contains(text))
-                            .count();
-                }
+            count += countLogLines(node, text);
+        }
+        return count;
+    }
+
+    long countLogLines(Node node, String text) throws IOException {
+        long count = 0;
+        try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder.resolve("logs"), node.id() + ".*.log")) {
+            for (Path log : logs) {
+                count += Files.readAllLines(log, ISO_8859_1).stream()
+                        .filter(line -> line.contains(text))
+                        .count();
             }
         }
         return count;

@@ -91,7 +91,7 @@ final class Uploader {
      * @param midway runs meanwhile, unless the request fails sooner
      */
     void holdMidway(RandomGenerator random, boolean alike, Runnable midway) {
-        Upload upload = new Upload(nights.next(random, alike), Options.NONE, false, false, Intent.COMMIT, Map.of());
+        Upload upload = night(random, alike);
         byte[] csv = upload.file().csv(session.keying(), 1, 1);
         int head = (int) (csv.length * random.nextDouble(0.75, 0.98));
         Flow.Publisher<ByteBuffer> rest = connection -> Thread.startVirtualThread(() -> {
@@ -105,6 +105,15 @@ final class Uploader {
                 new Message("POST", session.path() + writes.route(upload), body, Map.of("Idempotency-Key", key));
         session.call(session.anyNode(random), key, Step.WRITE, upload, message, HELD_TIMEOUT);
         followUp(random, writes.write(random, key, upload).reply());
+    }
+
+    /** Uploads a nightly file that is much like the last one. */
+    void sendNight(RandomGenerator random) {
+        writes.write(random, night(random, true));
+    }
+
+    private Upload night(RandomGenerator random, boolean alike) {
+        return new Upload(nights.next(random, alike), Options.NONE, false, false, Intent.COMMIT, Map.of());
     }
 
     /** The second time, the library finds that the table has the file, and sends only its digest. */

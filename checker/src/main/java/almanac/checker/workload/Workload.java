@@ -234,7 +234,7 @@ public final class Workload implements AutoCloseable {
     /** Uploads a file that is much like the last one, and waits for its outcome. */
     public void sendNightlyFile() {
         SplittableRandom random = seeds.split();
-        inNightlyTurn(() -> tables.getLast().uploader().holdMidway(random, true, () -> {}));
+        inNightlyTurn(() -> tables.getLast().uploader().sendNight(random));
     }
 
     /** Gives the nightly table so many edits that its copies take part in the next upload's rebase. */
