@@ -105,7 +105,7 @@ public final class Elders {
     }
 
     /**
-     * Whether this node still has no map, well after others were found to have one. When all start together, some get theirs
+     * Whether this node can forward, and still has no map, well after others were found to have one. When all start together, some get theirs
      * a moment sooner, and lookups would only hold up this node's loading. Ask again and again.
      */
     public boolean standIn() {
@@ -114,7 +114,7 @@ public final class Elders {
                 && ask(new Locate(null, 0), wholeMaps("")) != null) {
             othersHadOneAtMillis = node.nowMillis();
         }
-        return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis);
+        return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis) && barrier() != null;
     }
 
     /** As {@link Tokens#authenticate}, for a caller that only looks keys up. */

@@ -299,7 +299,8 @@ public final class Lookups {
         }
         Long barrier = elders.barrier();
         if (barrier == null) {
-            return null;
+            throw ErrorCode.UNAVAILABLE.because(
+                    "This node has started while the pointer service is down. Ask another.");
         }
         floors.noteBarrier(barrier);
         List<String> holders = new ArrayList<>(located.whereabouts().holders());

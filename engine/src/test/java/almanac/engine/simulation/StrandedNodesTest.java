@@ -69,6 +69,25 @@ class StrandedNodesTest {
     }
 
     @Test
+    void refusesInTimeAndDrawsNoClientsWhileItCannotForward() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            cutAllFromThePointers(scene);
+            Machine stranded = restartWithoutTheMap(scene);
+
+            for (int round = 0; round < 2; round++) {
+                long startMillis = scene.outside.monotonicMillis();
+                assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, stranded, TABLE, 0));
+                assertThat(scene.outside.monotonicMillis() - startMillis).isLessThan(Lookups.MAX_WAIT_MILLIS);
+                boolean standsIn = scene.outside.await(
+                        stranded.serve(engine -> engine.elders().standIn()));
+                assertThat(standsIn).isFalse();
+                scene.outside.sleep(2500);
+            }
+        });
+    }
+
+    @Test
     void takesNoLookupsForBeingAMomentLaterThanOthersAfterAllHaveRestarted() {
         Scene.small(scene -> {
             cutAllFromThePointers(scene);
