@@ -10,6 +10,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
+import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -214,6 +215,10 @@ public final class Calls {
             // A call that came late, after the cleaner took what it names.
             case MissingObjectException _ ->
                 new Problem(ErrorCode.UNAVAILABLE, "Node " + self + " was too late. Try again.", Map.of());
+            case CorruptFileException damage -> {
+                LOG.warn("{} met a damaged file: {}", handler.type().getName(), damage.getMessage());
+                yield new Problem(ErrorCode.UNAVAILABLE, "Node " + self + " met a damaged file.", Map.of());
+            }
             default -> {
                 LOG.warn("{} failed", handler.type().getName(), failure);
                 yield new Problem(ErrorCode.INTERNAL, "Node " + self + " failed; see its log.", Map.of());

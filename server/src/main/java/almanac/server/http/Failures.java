@@ -4,6 +4,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.port.MissingObjectException;
+import almanac.format.bytes.CorruptFileException;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,10 @@ public final class Failures {
             case AlmanacException expected -> expected.problem();
             case MissingObjectException _ ->
                 new Problem(ErrorCode.UNAVAILABLE, "A stored file can't be read just now. Try again.", Map.of());
+            case CorruptFileException damage -> {
+                LOG.warn("A request met a damaged file: {}", damage.getMessage());
+                yield new Problem(ErrorCode.UNAVAILABLE, "A stored file that this needs is damaged.", Map.of());
+            }
             case Throwable bug -> {
                 LOG.error("A request failed", bug);
                 yield new Problem(ErrorCode.INTERNAL, "The node failed; its log has the cause. Try again.", Map.of());
