@@ -148,13 +148,16 @@ final class Upkeep {
      */
     void makeRoom(Contents cluster, List<FileRef> spared) throws IOException {
         abandon();
-        Link newest = Shelf.of(folder).entries().stream()
+        Shelf shelf = Shelf.of(folder);
+        Link newest = shelf.entries().stream()
+                .filter(entry -> Link.named(entry.file()).isPresent())
                 .filter(entry -> cluster.lineage().follows(entry.lineage()))
-                .sorted(Comparator.comparingLong(Shelf.Entry::revision).reversed())
-                .flatMap(entry -> Link.named(entry.file()).stream())
-                .findFirst()
+                .max(Comparator.comparingLong(Shelf.Entry::revision)
+                        .thenComparing(entry -> Link.named(entry.file()).orElseThrow(), Link.ORDER))
+                .flatMap(entry -> Link.named(entry.file()))
                 .orElse(null);
-        if (newest == null) {
+        // One that couldn't be read may be newer.
+        if (newest == null || !shelf.unreadable().isEmpty()) {
             return;
         }
         try {
