@@ -29,13 +29,14 @@ which it gave even if it knew of a bad block elsewhere in the file. Readers of t
   nightly jobs with that option would have sent every copy the whole file.
 - A store node that knows of damage in a file gives its last byte only after the whole file has passed a new check. Refusing every range was dropped: one bad block in a segment would have taken all its tables.
 - A read of the history that meets a missing file checks whether the version still names it, before and after a barrier. If so it answers `table_damaged`.
+  A later model did the same for a lost snapshot, which had still read as expired (`KeptVersionsTest.versionWhoseSnapshotIsLostIsNotCalledExpired`).
 
 ## Cost
 
 One small read for each kept file, after the last byte of a merge or a difference. An undo, a restore, and an upload with `overwrite_edits=true` that shares the previous file read that file
 from the store once more. None of this was timed. No format or message changes.
 
-A bad block that nobody has met can still lie under a merge or a difference, as under an edit. A lost snapshot of an earlier version still reads as expired.
+A bad block that nobody has met can still lie under a merge or a difference, as under an edit.
 
 ## Test
 

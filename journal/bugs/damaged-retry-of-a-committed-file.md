@@ -24,6 +24,7 @@ The client treats that like `digest_mismatch`: if another attempt is unsettled, 
 A later model gave `broken_body` to a retry whose gzip can't be unzipped and that has no digest. The Java client now takes a 422 for the retry of a stream, which has no checksum, as an unknown outcome.
 
 What stays open is a plain body without a digest, from another HTTP client. It gets 422, since it is the very request of somebody who uses the key for another file, and that must be refused.
+So no fix is possible: any other answer to those bytes would break the promise of 422, or confirm a file that was never stored.
 
 ## Cost
 

@@ -1,15 +1,15 @@
-# A file from 0.2.0 can be undone for only a day
+# A file from 0.2.0 could be undone for only a day
 
 Names: old-upload-not-undoable
-State: open
+State: fixed
 
 ## Who found it
 
-The model that tested the upgrade from 0.2.0, by reading. Another model looked at it again.
+The model that tested the upgrade from 0.2.0, by reading. Another model fixed it.
 
 ## How it showed
 
-The last upload before the upgrade doesn't show as `undoable`, and can be undone by its id only while the history has it. A file that 0.2.0 saved as edits names no upload.
+The last upload before the upgrade didn't show as `undoable`, and could be undone by its id only while the history had it.
 
 ## Cause
 
@@ -17,12 +17,14 @@ Release 0.2.0 kept no version beyond the history, and its base doesn't name the 
 
 ## Fix
 
-None was built. The week needs a pass over all tables in the first day after the upgrade, which writes the earlier version's edits anew, since their runs may have been merged away. What a commit of 0.2.0 never recorded can't be found.
+`GET T` finds that upload in the history. The cleaner, which reads every table anyway, has its builder copy the earlier version's edits, and the committer lists that version as kept.
+
+An upload that had left the history before the upgrade can't be brought back. A file that 0.2.0 saved as edits names no upload in the history, since its commit never recorded one.
 
 ## Cost
 
-None.
+After the upgrade, one swap and one copy of the edits for each table that got a file in the day before. Its earlier file then takes room for a week.
 
 ## Test
 
-`FrozenFormatsTest.fileFromBeforeTenuresIsKeptUndoable` is expected to fail.
+`FrozenFormatsTest.fileFromBeforeTenuresIsKeptUndoable` was an expected failure.

@@ -21,7 +21,7 @@ A name that remembers any upload is purged like a table, and the reply has versi
 
 ## Cost
 
-A name is forgotten once its outcomes have expired. If `history_seconds` is longer than they last, the bytes stay until the history has passed them, and a purge in between still gets 404.
+Such a name is forgotten only once the history has passed its last outcome too. With a long `history_seconds`, it counts for longer among the tenant's 10,000.
 
 ## Test
 

@@ -6,7 +6,6 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.engine.catalog.Family;
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.net.PeerNetwork;
@@ -139,13 +138,18 @@ class FrozenFormatsTest {
     }
 
     @Test
-    @KnownBug("old-upload-not-undoable")
     void fileFromBeforeTenuresIsKeptUndoable() throws Exception {
         unpack(ARCHIVES.resolve("0.2.0.zip"));
 
-        Exchange table = new Exchange.Request("GET", "/v1/tenants/acme/tables/noted", "", "", "").sendTo(started());
+        ClusterConfig config = started();
+        Exchange.Request describe = new Exchange.Request("GET", "/v1/tenants/acme/tables/noted", "", "", "");
+
+        Exchange table = describe.sendTo(config);
 
         assertThat(table.reply().hasNonNull("undoable")).as("%s", table).isTrue();
+        Installation.await(
+                "the version before it is kept",
+                () -> describe.sendTo(config).reply().path("kept_versions").size() == 1);
     }
 
     private ClusterConfig started() throws Exception {

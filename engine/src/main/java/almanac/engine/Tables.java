@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -238,6 +239,10 @@ public final class Tables {
         Counted counted = count(name, history.existing(name));
         Table table = counted.table();
         Placement placement = node.placement(name);
+        // A drop has taken its settings along.
+        if (node.table(name).lineage().restoredAt() > table.version()) {
+            return describe(name);
+        }
         List<CopyVersion> copies =
                 copiesOf(name, placement.sharding(table.base().file().shards()));
         long oldest = history.oldestVersion(table);
@@ -251,7 +256,7 @@ public final class Tables {
                 oldest,
                 Math.max(oldest, afterUpload),
                 history.kept(table).stream().map(Kept::version).toList(),
-                history.keepsUndo(table) ? table.lineage().tenure() : null,
+                history.keepsUndo(table) ? table.lineage().tenure() : history.recordedTenure(table),
                 placement,
                 copies);
     }
@@ -321,11 +326,14 @@ public final class Tables {
                 }
                 if (report.version() > table.version()) {
                     node.catalog().sync();
-                    Table later = history.at(name, report.version());
-                    // A version that has been replaced meanwhile may be kept without its links to the history.
-                    boolean isKept =
-                            history.kept(node.table(name)).stream().anyMatch(kept -> kept.version() == later.version());
-                    return isKept ? count(name, history.existing(name)) : new Counted(later, report.rows());
+                    // Not as a kept version, which lacks its links to the history.
+                    Optional<Table> later = History.unlessExpired(
+                            node,
+                            name,
+                            () -> Optional.ofNullable(history.recorded(node.table(name), report.version())));
+                    return later.isEmpty()
+                            ? count(name, history.existing(name))
+                            : new Counted(later.get(), report.rows());
                 }
             } catch (AlmanacException _) {
                 // The next copy may know.

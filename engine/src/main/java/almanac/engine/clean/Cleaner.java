@@ -12,6 +12,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Remnant;
+import almanac.engine.maintain.OldUndos;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.Troubles;
@@ -94,6 +95,7 @@ public final class Cleaner {
     private final Thinning thinning;
     private final Eraser eraser;
     private final Mender mender;
+    private final OldUndos oldUndos;
     private final Suspects suspects = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
@@ -112,6 +114,7 @@ public final class Cleaner {
         this.absences = new Absences(node);
         this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
         this.mender = new Mender(node);
+        this.oldUndos = new OldUndos(node, writes);
         this.marks = new Marks(node);
     }
 
@@ -287,6 +290,7 @@ public final class Cleaner {
         strays.forget(look.pointers().stream()
                 .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
+        oldUndos.keep(marks.withUnlistedUploads(look.horizon()));
         relocate(Math.max(look.horizon().relocation().expiredBefore(), mender.claimsToLeave()));
     }
 

@@ -67,7 +67,8 @@ final class Marks {
             long oldestClaim,
             long copyBytes,
             long committed,
-            long newestOutcome) {
+            long newestOutcome,
+            boolean mayHaveUnlistedUpload) {
         boolean isWhole() {
             return kept.stream().allMatch(each -> each.reach() != null);
         }
@@ -234,6 +235,16 @@ final class Marks {
         return found;
     }
 
+    /** The tables whose history may still have an upload that their lineage doesn't name. */
+    List<String> withUnlistedUploads(Horizon horizon) {
+        return tables.entrySet().stream()
+                .filter(table -> table.getValue().mayHaveUnlistedUpload()
+                        && table.getValue().committed() >= horizon.history().expiredBefore())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
     /** Whether the last look could read the table. */
     boolean hasRead(String table) {
         return tables.containsKey(table);
@@ -255,8 +266,9 @@ final class Marks {
                         .allMatch(kept ->
                                 kept.version().endRevision() < horizon.undo().expiredBefore())
                 && reach.newestOutcome() < horizon.outcomes().expiredBefore()
-                && (pointer.get().version() == 0
-                        || reach.committed() < horizon.history().expiredBefore());
+                // Until then the store may have rows of its uploads, which a purge finds only by the name.
+                && (pointer.get().version() == 0 ? reach.newestOutcome() : reach.committed())
+                        < horizon.history().expiredBefore();
     }
 
     /** Time alone changes what is to be done about such a name. */
@@ -335,6 +347,7 @@ final class Marks {
                 oldestClaim,
                 table.copyBytes(),
                 snapshot.commit().revision(),
-                snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
+                snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0),
+                table.mayHaveUnlistedUpload());
     }
 }

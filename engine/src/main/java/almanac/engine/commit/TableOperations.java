@@ -71,6 +71,7 @@ final class TableOperations {
             case Operation.CloseUpload close -> uploads.close(close);
             case Operation.Compact compact -> compact(compact);
             case Operation.Fold fold -> fold(fold);
+            case Operation.KeepUndo keep -> keepUndo(keep);
             case Operation.Purge purge -> new PurgeOperations(node, draft).purge(purge);
             case Operation.Wipe wipe -> new PurgeOperations(node, draft).wipe(wipe);
             case Operation.Expire expire -> new ExpiredEdits(node, draft).clear(expire);
@@ -177,6 +178,15 @@ final class TableOperations {
                 && draft.guard(List.of(fold.guard()))) {
             placement.showRewritten(table.base(), base);
             draft.set(table.with(base));
+        }
+        return new Outcome.Done();
+    }
+
+    private Outcome keepUndo(Operation.KeepUndo keep) {
+        // A purge or the history's end since the builder's look leaves nothing to keep.
+        if (keep.tenure().equals(history.recordedTenure(table)) && draft.guard(keep.guards())) {
+            draft.set(table.with(
+                    table.base().with(table.lineage().with(keep.tenure()).keeping(keep.kept()))));
         }
         return new Outcome.Done();
     }

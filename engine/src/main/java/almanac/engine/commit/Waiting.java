@@ -75,6 +75,7 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         return switch (write.operation()) {
             case Operation.Compact _,
                     Operation.Fold _,
+                    Operation.KeepUndo _,
                     Operation.Purge _,
                     Operation.DropTable _,
                     Operation.Wipe _,

@@ -31,6 +31,9 @@ public final class History {
     /** A base is read, decoded, and written as JSON, where a byte may become six. */
     private static final int BASE_COPIES = 10;
 
+    /** The first may have looked where its files were before a move, and the second may have raced its expiry. */
+    private static final int READS_OF_A_LOST_VERSION = 3;
+
     /** A version that the cleaner leaves alone until this is closed. */
     public record Pinned(Table table, Claims.Held claim, Runnable cleanUp) implements AutoCloseable {
         @Override
@@ -142,8 +145,21 @@ public final class History {
      * may be gone: read those through {@link #reading} or {@link #pin}.
      */
     public Table at(TableName name, long version) {
-        return unlessExpired(
-                node, name, () -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
+        return whileRetained(
+                name, () -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
+    }
+
+    /** For a read that first checks whether its version is retained. One that still is after a barrier was owed all along. */
+    private <T> T whileRetained(TableName name, Supplier<T> read) {
+        for (int attempt = 0; attempt < READS_OF_A_LOST_VERSION; attempt++) {
+            try {
+                return node.damage().explaining(name, read);
+            } catch (MissingObjectException _) {
+                node.catalog().sync();
+            }
+        }
+        throw ErrorCode.TABLE_DAMAGED.because(
+                "The store has lost a part of the table's history, so that version can't be read or brought back. Choose another version.");
     }
 
     /**
@@ -195,10 +211,47 @@ public final class History {
         }
     }
 
+    /** The tenure of a file from before tenures were stored. Null for any other, or if the history no longer has its undo. */
+    public @Nullable Tenure recordedTenure(Table current) {
+        Tenure tenure = current.lineage().tenure();
+        long version = tenure.version();
+        if (!current.mayHaveUnlistedUpload() || version < current.snapshot().purgedThrough()) {
+            return null;
+        }
+        try {
+            Snapshot began = find(current.snapshot(), version);
+            Table before = began == null || version == 1 ? null : recorded(current, version - 1);
+            boolean created = version == 1 || (before != null && !before.exists());
+            if (began == null
+                    || began.commit().upload() == 0
+                    || (!created && (before == null || version <= current.base().oldestVersion()))) {
+                return null;
+            }
+            Commit commit = began.commit();
+            return new Tenure(
+                    version,
+                    commit.upload(),
+                    commit.revision(),
+                    commit.wallMillis(),
+                    created,
+                    tenure.merges(),
+                    tenure.endedThrough());
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
     /** Pins a version of a table that existed then. Whoever commits its edits again copies them. */
     public Pinned pin(TableName name, long version) {
         Claims.Source source = Claims.Source.of(node.pointer(name));
-        FileRef stored = unlessExpired(node, name, () -> locateRows(name, version));
+        FileRef stored = whileRetained(name, () -> {
+            FileRef located = locateRows(name, version);
+            node.snapshots().withBase(node.snapshots().snapshot(located));
+            return located;
+        });
         Claims.Held claim = node.claims().open(stored, source);
         try {
             // Still retained with the pin in place, so any cleaner either saw it retained or sees the pin.

@@ -12,6 +12,8 @@ import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Kept;
+import almanac.format.snapshot.Tenure;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -153,6 +155,10 @@ public sealed interface Operation {
         /** As {@link Deadlines#swept} takes them. */
         public record End(long sweepsBefore, long leftMillis) {}
     }
+
+    /** Gives a file of an earlier release its tenure, and the version before it if there was one. */
+    @JsonTypeName("keep-undo")
+    record KeepUndo(Tenure tenure, List<Kept> kept, List<PointerStore.Condition> guards) implements Operation {}
 
     /** Copies the table's files out of the packs of old claims. */
     @JsonTypeName("relocate")

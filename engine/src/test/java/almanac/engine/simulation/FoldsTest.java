@@ -19,6 +19,7 @@ import almanac.format.snapshot.FileLayer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -188,6 +189,28 @@ class FoldsTest {
                     .forEach(Machine::start);
             awaitFold(scene);
             scene.settle();
+        });
+    }
+
+    @Test
+    void troubleOfAFoldEndsOnceNoneIsDue() {
+        Scene.nightly(scene -> {
+            scene.replace("", file(ROWS, VALUE));
+            change(scene, ROWS, 0);
+            Network.Hold start = scene.network.holdRequests(starting("Fold"));
+            change(scene, ROWS, 1);
+            scene.cluster.with(Role.BUILD).forEach(Machine::crash);
+            Machine committer = scene.committer();
+            BooleanSupplier shows = () -> committer.life.troubles().lasting().stream()
+                    .anyMatch(trouble -> trouble.work().equals("fold differences"));
+            scene.cluster.within(600_000, "the trouble shows", shows);
+            scene.cluster.with(Role.BUILD).forEach(Machine::start);
+            scene.outside.sleep(2000);
+
+            scene.replace("", file(ROWS, "y" + VALUE));
+            start.release();
+
+            scene.cluster.within(600_000, "the trouble ends", () -> !shows.getAsBoolean());
         });
     }
 

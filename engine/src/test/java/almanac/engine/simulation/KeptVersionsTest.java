@@ -6,7 +6,12 @@ import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Tables;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Writes;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.bytes.Address;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +56,60 @@ class KeptVersionsTest {
             scene.passHours(20);
             assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.outside.await(scene.export(kept, 0)));
             assertThat(scene.cluster.objects.names("base/")).isEmpty();
+        });
+    }
+
+    @Test
+    void tableThatIsDroppedWhileItsRowsAreCountedIsNotDescribedWithoutItsSettings() {
+        Scene.small(scene -> {
+            scene.replace("", file(3, "1"));
+            new ScriptedTable(scene).setSettleHours(1);
+            scene.patch("k0", "a=2");
+            Network.Hold count = scene.network.holdReplies(Scene.starting("Count-rows"));
+            var description = scene.front.serve(engine -> engine.tables().describe(TABLE));
+            scene.cluster.within(5000, "the rows are counted", () -> count.count() > 0);
+
+            scene.drop();
+            scene.outside.sleep(100);
+            count.release();
+
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.outside.await(description));
+        });
+    }
+
+    @Test
+    void versionWhoseSnapshotIsLostIsNotCalledExpired() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(3, "1"));
+            long version = scene.patch("k0", "a=2");
+            Address.Packed lost = (Address.Packed) scene.cluster
+                    .pointers
+                    .get(Pointer.FAMILY, TABLE.toString())
+                    .snapshot()
+                    .address();
+            scene.patch("k0", "a=3");
+            scene.call(engine -> new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
+            scene.cluster.objects.loseObject(ObjectNames.pack(lost.claim(), lost.pack()));
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.machines.forEach(Machine::start);
+            scene.outside.sleep(2000);
+
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.outside.await(scene.export(version, 0)));
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.restore(version));
+        });
+    }
+
+    @Test
+    void restoredEditsOfAPatchedRowStillHoldTheirColumn() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a,b", "k,1,1");
+            scene.patch("k", "b=mine");
+            var wrong = scene.replace("overwrite_edits=true", "id,a,b", "k,2,2");
+            scene.patch("k", "a=later");
+            scene.undo(wrong);
+
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace("allow_schema_change=true", "id,a", "k,1"));
         });
     }
 

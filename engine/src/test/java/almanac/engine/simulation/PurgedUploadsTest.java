@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Settings;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
@@ -43,6 +44,20 @@ class PurgedUploadsTest {
             assertThat(storeHas(scene, "secret")).isFalse();
             assertThat(scene.replace("", file(1, "1")).version()).isEqualTo(1);
             assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void soItDoesForAsLongAsTheHistoryHasThoseRows() {
+        Scene.play(3 * Scene.DAY_MILLIS, Settings.Sizes.DEFAULT, 8, scene -> {
+            scene.auditor.stop();
+            new ScriptedTable(scene).inOneRequest("dry_run=true", "id,a", "k,secret");
+            scene.passHours(36);
+            assertThat(storeHas(scene, "secret")).isTrue();
+
+            purge(scene, "purge");
+
+            scene.cluster.within(600_000, "they are erased", () -> !storeHas(scene, "secret"));
         });
     }
 

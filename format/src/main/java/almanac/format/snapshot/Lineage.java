@@ -107,6 +107,11 @@ public record Lineage(
         return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, versions, deliveries, columns);
     }
 
+    /** The same tenure, with more known of it. */
+    public Lineage with(Tenure known) {
+        return new Lineage(restoredAt, wholeAt, purges, purgedAt, known, trail, kept, deliveries, columns);
+    }
+
     public Lineage with(Deliveries next) {
         return new Lineage(restoredAt, wholeAt, purges, purgedAt, tenure, trail, kept, next, columns);
     }

@@ -105,4 +105,11 @@ public record Table(Snapshot snapshot, Base base) {
                 ? 0
                 : 2L * snapshot.base().length() + 48L * schema.columns().size();
     }
+
+    /** Whether its file may be from an upload of release 0.2.0 or earlier, which no {@link Tenure} names. */
+    public boolean mayHaveUnlistedUpload() {
+        return exists()
+                && lineage().tenure().upload() == 0
+                && lineage().wholeAt() >= lineage().tenure().version();
+    }
 }
