@@ -18,6 +18,7 @@ An undo shares that refusal with uploads.
 ## Fix
 
 The page names the edit, and offers to restore the version before the upload, or says how to keep the other edits.
+The API's own message still had that advice, as a later tester, also a model, found. It now says to empty the cell or clear the row (`FeedsTest.undoThatWouldRemoveAnEditedColumnGivesAdviceThatWorks`).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # An undo left an edit settled that only the wrong file had agreed with
 
-Names: undo-leaves-a-settled-edit, r1-vcol-2
+Names: undo-leaves-a-settled-edit, r1-vcol-2, r2-vengine-1
 State: fixed
 
 ## Who found it
@@ -21,6 +21,8 @@ An undo didn't replay the merges. A trace had only the last merge that named a k
 
 A trace logs each merge's row, terms and time, for a key that has an entry or had one before the table's file. An undo has the returning edits meet those merges again, by the ordinary rule.
 An emptied entry stays while the undo of a merge could bring its edit back. The reference model replays whole merges, and knows nothing of traces. An earlier, wider rule without a log [gave wrong answers](undo-revived-an-ended-edit.md).
+
+At first an edit that a merge had ended by its options was left out of the replay. A tester of the fix, also a model, showed that a merge with `on_clash=file` can owe its clash to the wrong file. The replay now decides that too.
 
 Two limits remain, and the manual states them. Merges of earlier releases weren't logged. And one key's log keeps only its first and last 512 KiB, so that a slice of the trail fits in memory.
 After the first of those, an edit that the merges settled stays so unless the last logged merge agreed with it, and the rest meet only the last row.

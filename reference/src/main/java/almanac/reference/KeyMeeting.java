@@ -17,8 +17,6 @@ final class KeyMeeting {
     /** Those that the API leaves open. */
     final Set<Count> openCounts = EnumSet.noneOf(Count.class);
 
-    final Map<String, Place> settled = new TreeMap<>();
-
     final Edited result;
 
     /** An edit that stays has a value in a column that goes. */
@@ -35,6 +33,7 @@ final class KeyMeeting {
     private final @Nullable Map<String, String> fileRow;
     private final Map<String, Place> earlier = new TreeMap<>();
     private final Map<String, Place> later = new TreeMap<>();
+    private final Map<String, Place> settled = new TreeMap<>();
     private final Map<String, Place> held = new TreeMap<>();
 
     private Deletion deletion;

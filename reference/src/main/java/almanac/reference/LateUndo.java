@@ -3,7 +3,6 @@ package almanac.reference;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,11 +52,7 @@ public final class LateUndo {
                     .forEach((key, held) -> held.places().forEach((name, place) -> {
                         Edited after = upload.meeting().edits().getOrDefault(key, Edited.not(null));
                         if (!after.places().containsKey(name)) {
-                            boolean settled = upload.meeting()
-                                    .settled()
-                                    .getOrDefault(key, Set.of())
-                                    .contains(name);
-                            ended(key, renames.getOrDefault(name, name), place, settled);
+                            ended(key, renames.getOrDefault(name, name), place);
                         }
                     }));
         }
@@ -89,7 +84,7 @@ public final class LateUndo {
                 : columns.stream().collect(Collectors.toMap(column -> column, column -> row.getOrDefault(column, "")));
     }
 
-    private void ended(String key, String name, Place place, boolean settled) {
+    private void ended(String key, String name, Place place) {
         boolean isLater = place.version() > undone;
         if (!isMerged.test(key)) {
             present.computeIfPresent(key, (_, now) -> {
@@ -98,9 +93,9 @@ public final class LateUndo {
                         place.version() >= now.replacedAt() && (held == null || held.version() < place.version());
                 return isLater && isLast ? with(now, places -> places.put(name, place)) : now;
             });
-        } else if (!settled || isLater) {
+        } else if (isLater) {
             returning.computeIfPresent(key, (_, was) -> {
-                boolean endsAll = isLater && (name.equals(Place.ROW) || was.isDeletion());
+                boolean endsAll = name.equals(Place.ROW) || was.isDeletion();
                 return with(was, places -> places.keySet().removeIf(each -> endsAll || each.equals(name)));
             });
         }

@@ -18,7 +18,6 @@ public final class Meeting {
     private final Map<String, Edited> all = new TreeMap<>();
     private final Map<Count, Set<String>> counted = new EnumMap<>(Count.class);
     private final Map<Count, Set<String>> open = new EnumMap<>(Count.class);
-    private final Map<String, Set<String>> settled = new TreeMap<>();
     private boolean endsAnEdit;
     private boolean losesValue;
     private boolean mayLoseValue;
@@ -41,7 +40,6 @@ public final class Meeting {
             }
             KeyMeeting meeting = new KeyMeeting(key, edited, incoming);
             edits.put(key, meeting.result);
-            settled.put(key, meeting.settled.keySet());
             meeting.counts.forEach(count -> keys(counted, count).add(key));
             meeting.openCounts.removeAll(meeting.counts);
             meeting.openCounts.forEach(count -> keys(open, count).add(key));
@@ -65,11 +63,6 @@ public final class Meeting {
 
     Incoming incoming() {
         return incoming;
-    }
-
-    /** By key, the places whose edits settle. */
-    Map<String, Set<String>> settled() {
-        return Collections.unmodifiableMap(settled);
     }
 
     /** The keys that the reply must count. */

@@ -179,9 +179,12 @@ final class Meetings {
     private void check(Batch batch, RebaseRule met) {
         String lost = met.lostColumn();
         if (lost != null) {
-            throw conflict("An edit of row " + quotedKey(batch) + " wrote the column " + Problem.quote(lost)
-                    + ", which would be removed. Keep the column, give its new name with rename=old:new, or give up"
-                    + " its earlier edits with on_clash=file.");
+            throw conflict(
+                    "An edit of row " + quotedKey(batch) + " wrote the column " + Problem.quote(lost)
+                            + ", which would be removed. "
+                            + (terms.earlier() == Terms.Earlier.GIVE_WAY
+                                    ? "Empty that cell or clear the row's edits, and try again."
+                                    : "Keep the column, give its new name with rename=old:new, or give up its earlier edits with on_clash=file."));
         }
         if (met.leavesMoreThan(Limits.ROW_BYTES - batch.keys.length(batch.index()))) {
             throw conflict("With its edits, row " + quotedKey(batch) + " would have more than " + Limits.ROW_BYTES

@@ -108,8 +108,9 @@ public final class LastFiles {
         return Cbor.fingerprint(new RowParser.Dialect(plain, dialect.delimiter(), dialect.layout(), false));
     }
 
-    /** As far as the mirror knows. */
+    /** As of a barrier. */
     public @Nullable Known of(TableName name) {
+        node.catalog().sync();
         Known known = node.catalog().get(Known.FAMILY, name.toString());
         return known != null && known.isOf(node.table(name)) ? known : null;
     }

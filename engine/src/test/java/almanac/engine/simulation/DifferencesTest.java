@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -253,6 +254,26 @@ class DifferencesTest {
             assertThat(commit(scene, id, 1).rows()).isEqualTo(ROWS);
 
             assertThat(scene.rows()).contains("k5," + VALUE + ",", "k6,changed,");
+        });
+    }
+
+    @Test
+    void builderThatLagsKnowsNoLastFileAfterAMerge() {
+        Scene.nightly(scene -> {
+            first(scene, ROWS);
+            scene.outside.sleep(1000);
+            Machine other = scene.cluster.machine("build-2");
+            LastFiles.Known before = scene.outside.await(other.serve(engine -> new LastFiles(engine.node()).of(TABLE)));
+            assertThat(before).isNotNull();
+            Network.Hold feed = scene.network.holdReplies(
+                    Scene.starting("feed").and(message -> message.from().equals(other.id)));
+            scene.replace("mode=merge", "id,a", "k6,other");
+
+            CompletableFuture<Boolean> isKnown = other.serve(engine -> new LastFiles(engine.node()).of(TABLE) != null);
+            scene.outside.sleep(300);
+            feed.release();
+
+            assertThat(scene.outside.await(isKnown)).isFalse();
         });
     }
 

@@ -292,6 +292,23 @@ class FeedsTest {
     }
 
     @Test
+    void undoThatWouldRemoveAnEditedColumnGivesAdviceThatWorks() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,1");
+            UploadResult wider = scene.replace("allow_schema_change=true", "id,a,b", "k,2,2");
+            scene.patch("k", "b=mine");
+            assertThatThrownBy(() -> scene.undo(wider))
+                    .hasMessageContaining("Empty that cell")
+                    .hasMessageNotContaining("on_clash");
+
+            scene.patch("k", "b=");
+            scene.undo(wider);
+
+            assertThat(scene.rows()).containsExactly("k,1");
+        });
+    }
+
+    @Test
     void undoKeepsAnEditWhosePlaceAMergeHadMetBeforeIt() {
         Scene.small(scene -> {
             scene.replace("", "id,a", "k,file");

@@ -109,8 +109,9 @@ class UndoneTwinsTest {
         Stream<String> rows =
                 keys().filter(_ -> dice.chance(0.6)).map(key -> key + cells(dice) + (dice.chance(0.2) ? ",1" : ",0"));
         String[] lines = Stream.concat(Stream.of("id,a,b,gone"), rows).toArray(String[]::new);
+        String options = dice.oneOf("", "", "", "&on_clash=file", "&on_clash=file", "&overwrite_edits=true");
         IntStream.range(0, dice.oneOf(1, 1, 1, 1, 6))
-                .forEach(_ -> scene.replace(MERGE + "&delete_column=gone&allow_shrink=true", lines));
+                .forEach(_ -> scene.replace(MERGE + options + "&delete_column=gone&allow_shrink=true", lines));
     }
 
     private static Stream<String> keys() {

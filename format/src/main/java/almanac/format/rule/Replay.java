@@ -42,7 +42,7 @@ public final class Replay {
     }
 
     /**
-     * From a gap in the log on, what the merges settled stays so, and the rest meets only their last row.
+     * From a gap in the log on, what the merges ended stays so, and the rest meets only their last row.
      *
      * @param restored the key just before the undone upload
      * @param now its entry in the table, in the table's columns
@@ -59,7 +59,7 @@ public final class Replay {
         if (last != null && last.version() == trace.mergedAt()) {
             return state;
         }
-        return meet(changed(state, entry -> trace.withoutSettled(entry, undone, last, now)), merged, standing);
+        return meet(changed(state, entry -> trace.withoutEnded(entry, undone, last, now)), merged, standing);
     }
 
     private State meet(State state, @Nullable Row row, Terms terms) {

@@ -138,32 +138,29 @@ public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
 
     /**
      * What an undo brings back of the entry from before the upload of version {@code undone}, for a key that a later merge has
-     * named. It lacks the edits that those merges ended by their options, and those that gave way to a later edit which has ended too.
+     * named. It lacks the edits that gave way to a later edit which has ended too.
      *
      * @param now the key's entry. An edit that it holds has not ended, whatever an early round of a merge made of that
      */
     Entry leftOf(Entry restored, long undone, Entry now) {
-        List<Ended> since = endedAfter(undone, now).toList();
-        if (since.stream()
-                .anyMatch(edit ->
-                        edit.version > undone && (edit.place == Notes.ROW || restored.presence() == Presence.ABSENT))) {
+        List<Ended> since =
+                endedAfter(undone, now).filter(edit -> edit.version > undone).toList();
+        if (since.stream().anyMatch(edit -> edit.place == Notes.ROW || restored.presence() == Presence.ABSENT)) {
             return Entry.clear(restored.version(), restored.cells().length);
         }
-        return without(
-                restored,
-                since.stream()
-                        .filter(edit -> edit.version > undone || (isMergedAway(edit, restored) && !edit.settled)));
+        return without(restored, since.stream());
     }
 
     /**
-     * Such an entry without the edits that merges settled after the last one that it has met again, if there is one. Those that
-     * this one agreed with stay, since their agreement may have begun with the undone upload.
+     * Such an entry without the edits that merges ended after the last one that it has met again, if there is one. Those that
+     * this one agreed with stay if they only settled, since their agreement may have begun with the undone upload.
      */
-    Entry withoutSettled(Entry entry, long undone, MergeLog.@Nullable Merge met, Entry now) {
+    Entry withoutEnded(Entry entry, long undone, MergeLog.@Nullable Merge met, Entry now) {
         return without(
                 entry,
                 endedAfter(met == null ? undone : met.version(), now)
-                        .filter(edit -> isMergedAway(edit, entry) && (met == null || !agrees(met, entry, edit.place))));
+                        .filter(edit -> isMergedAway(edit, entry)
+                                && (met == null || !edit.settled || !agrees(met, entry, edit.place))));
     }
 
     private Stream<Ended> endedAfter(long version, Entry now) {
