@@ -58,13 +58,13 @@ final class BucketOrigin implements Origin {
 
     @Override
     public @Nullable Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files) throws IOException {
-        Summary known = Summary.parse(hint);
+        Summary known = Summary.parse(note.sent().hint());
         Listing listing = bucket.list();
         Summary now = listing.summary();
         if (listing.marker().isPresent()) {
             remember(now, note);
         }
-        if (now.files().equals(known.files())) {
+        if (now.files().equals(Summary.parse(hint).files())) {
             if (note.sent().equals(new Stamp("", hint))) {
                 // A tag of 0.3.0-preview has no digest, and only these objects can still give it.
                 note.keep(
@@ -105,12 +105,15 @@ final class BucketOrigin implements Origin {
         Optional<S3Object> marker = listing.marker();
         if (marker.isEmpty()
                 || now.marker().equals(known.marker())
-                || now.parts() < fullest.parts()
                 || listing.parts().stream()
                         .anyMatch(
                                 part -> part.lastModified().isAfter(marker.get().lastModified()))) {
             return "the source has no new " + Listing.MARKER
                     + " that is as late as its files. Have the export write one";
+        }
+        if (now.parts() < fullest.parts()) {
+            return "files have gone since the source's " + Listing.MARKER
+                    + ", so it looks half deleted. If it is whole, write that again";
         }
         if (listing.lacksAnyOf(bucket.filesNamedIn(marker.get()))) {
             return "the source lacks a file that its " + Listing.MARKER

@@ -30,7 +30,7 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
      *
      * @param files a digest of the files' keys, sizes, tags and times
      * @param marker the same of the marker
-     * @param parts how many there are, or 0 if that is unknown
+     * @param parts as {@link #partCount}, or 0 if that is unknown
      * @param firstNumber as {@link #firstNumber}
      */
     record Summary(String files, String marker, int parts, long firstNumber) {
@@ -49,7 +49,7 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
     }
 
     Summary summary() {
-        return new Summary(identityOf(files()), identityOf(marker().stream().toList()), parts().size(), firstNumber());
+        return new Summary(identityOf(files()), identityOf(marker().stream().toList()), partCount(), firstNumber());
     }
 
     /** Names that start with a dot or an underscore are an export's notes. */
@@ -105,6 +105,14 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
         return parts().stream()
                 .map(part -> Duration.between(part.lastModified(), now))
                 .min(Comparator.naturalOrder());
+    }
+
+    /** A README among tables' files is none of the export's, so its deletion is no sign that the export is being deleted. */
+    private int partCount() {
+        int all = parts().size();
+        int ofTables = (int)
+                parts().stream().filter(part -> Labels.tellsFormat(part.key())).count();
+        return 2 * ofTables >= all ? ofTables : all;
     }
 
     /** The least number in the parts' names, such as 0 for {@code part-00000.csv}. -1 unless each has one, and no two the same. */

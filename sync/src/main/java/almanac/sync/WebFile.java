@@ -66,7 +66,7 @@ record WebFile(Source source, HttpClient client) {
     Reply open(Validators known) throws IOException, InterruptedException {
         URI address = source.withoutUser();
         for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
-            String place = redirects == 0 ? "" : Digests.of(originOf(address) + address.getRawPath());
+            String place = redirects == 0 ? "" : placeOf(address);
             Validators asked = known.place().equals(place) ? known : Validators.NONE;
             HttpResponse<InputStream> response =
                     client.send(request(address, asked), HttpResponse.BodyHandlers.ofInputStream());
@@ -83,6 +83,13 @@ record WebFile(Source source, HttpClient client) {
             address = redirected(address, status, headers);
         }
         throw new IOException("the source redirects more than " + MAX_REDIRECTS + " times");
+    }
+
+    /** A query may choose the file. One that is signed differs at each request, so it can't be compared. */
+    private static String placeOf(URI address) {
+        String query = address.getRawQuery();
+        boolean counts = query != null && !query.matches("(?i)(.*[&-])?(sig|signature)=.*");
+        return Digests.of(originOf(address) + address.getRawPath() + (counts ? "?" + query : ""));
     }
 
     private static boolean tellsItsEnd(HttpHeaders headers) {

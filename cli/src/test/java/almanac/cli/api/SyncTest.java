@@ -247,6 +247,21 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void redirectWhoseQueryNamesAnotherFileIsFollowedThoughItsTagIsTheSame() {
+        web.createContext("/latest", exchange -> {
+            exchange.getResponseHeaders().add("Location", "/prices?id=" + changes.get());
+            exchange.sendResponseHeaders(302, -1);
+            exchange.close();
+        });
+        publish(A);
+        pass(url().replace("/prices", "/latest"));
+        served = B.getBytes(UTF_8);
+        changes.incrementAndGet();
+        pass(url().replace("/prices", "/latest"));
+        assertHolds(B);
+    }
+
+    @Test
     void changeWithinTheSecondOfTheLastIsNotMissed() {
         served = A.getBytes(UTF_8);
         validators = Map.of(

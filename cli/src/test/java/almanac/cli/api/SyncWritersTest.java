@@ -198,6 +198,18 @@ class SyncWritersTest extends ApiContract {
         assertHolds(1);
     }
 
+    @Test
+    void exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted() {
+        replace("", fileOf(1)).ok();
+        s3.put(tenantName + "/README.txt", "hello\n");
+        export(2);
+        Sync running = sync(prefix(), "", new ArrayList<>());
+        assertThat(running.once()).isFalse();
+        s3.delete(tenantName + "/README.txt");
+        assertThat(running.once()).isTrue();
+        assertHolds(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"part-%d.csv", "0000%d-of-00004.csv"})
     void exportThatTellsOfItsFilesIsNotLoadedWithoutOneThoughNoPassSawIt(String name) {

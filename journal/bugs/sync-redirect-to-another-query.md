@@ -1,0 +1,28 @@
+# Sync took two files for one if a redirect told them apart only by its query
+
+Names: sync-redirect-to-another-query
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model, by reading. Another model fixed it.
+
+## How it showed
+
+A link that moved from `?id=1` to `?id=2` was called unchanged if both files had the same tag and time.
+
+## Cause
+
+The place for which validators hold left the query out, since a signed one differs at each request.
+
+## Fix
+
+The query counts unless it has a signature.
+
+## Cost
+
+A redirect whose unsigned query differs at each request costs a whole reading at each pass.
+
+## Test
+
+`SyncTest.redirectWhoseQueryNamesAnotherFileIsFollowedThoughItsTagIsTheSame`.
