@@ -1,7 +1,7 @@
 # A bad sector under a file that is written in part failed every write
 
-Names: ops2-2
-State: fixed
+Names: ops2-2, bad-sector-under-a-partial-write
+State: open. The writes are fixed, but some erased bytes stay
 
 ## Who found it
 
@@ -26,8 +26,8 @@ Appends to a store's log and to Ratis's already move to a new file after a failu
 
 ## Cost
 
-None in normal work. What lies in the bad sector itself, or behind a header that does, is still not wiped until its log is deleted.
+None in normal work. What lies in the bad sector itself, or behind a header that does, is still not wiped until its log is deleted, and a log with a sector that was bad at the start is never deleted. That is open, and no fix was tried: behind an unreadable header a deleted object looks like a saved one, which may yet be read again.
 
 ## Test
 
-`NodeFolderTest`, `WitnessTest`, `CopyDiskTest` and `LogFailureTest.badSectorKeepsOnlyWhatIsInItFromBeingWiped`.
+`NodeFolderTest`, `WitnessTest`, `CopyDiskTest` and `LogFailureTest.badSectorKeepsOnlyWhatIsInItFromBeingWiped`. `LogFailureTest.deletedContentIsWipedBehindAHeaderInABadSector` is expected to fail.

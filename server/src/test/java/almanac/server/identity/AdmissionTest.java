@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,6 +80,17 @@ class AdmissionTest {
     })
     void emptyNodeIsAdmittedOnlyWhileEveryObjectHasAnotherReplica(String store, String expected) {
         assertThat(verdict(roll(store))).isEqualTo(expected);
+    }
+
+    @Test
+    void folderIsInheritedOnlyIfAStoreUsedItBeforeThisReleaseDid(@TempDir Path earlier, @TempDir Path fresh)
+            throws IOException {
+        assertThat(Standing.open(fresh)).isEqualTo(Standing.NEW);
+        Files.createFile(earlier.resolve("format-1"));
+        Files.createFile(fresh.resolve("format-1"));
+
+        assertThat(Standing.open(earlier)).isEqualTo(Standing.INHERITED);
+        assertThat(Standing.open(fresh)).isEqualTo(Standing.NEW);
     }
 
     private static String verdict(Admission.Roll roll) {

@@ -282,7 +282,7 @@ class ComebackTest {
     }
 
     /** Or until it has given up resuming. */
-    private static void awaitReadyOrWaiting(PointerGroup group, int member) {
+    static void awaitReadyOrWaiting(PointerGroup group, int member) {
         try (MemberCalls calls = new MemberCalls(group.network)) {
             await("it has decided", () -> {
                 Report report = calls.report(group.node(member)).join();

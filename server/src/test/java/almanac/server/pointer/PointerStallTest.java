@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.format.bytes.Decoder;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -94,10 +95,8 @@ class PointerStallTest {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
             int leader = group.leader();
             int hung = (leader + 1) % 3;
-            RaftRun run = ((Member) field(group.service(hung), "member")).run();
-            RaftServer.Division division = (RaftServer.Division) field(run, "division");
-            // The log's writer needs this lock after each sync.
-            synchronized (field(field(division.getRaftLog(), "fileLogWorker"), "writeTasks")) {
+            RaftRun run = runOf(group, hung);
+            synchronized (lockAfterEachSync(run)) {
                 await("its log has stalled", () -> {
                     group.put("key", "kept");
                     return run.isStalled();
@@ -116,6 +115,46 @@ class PointerStallTest {
                     "it stands in again",
                     () -> group.service(leader).status().get("safe_to_stop").equals(true));
         }
+    }
+
+    @Test
+    @KnownBug("join-that-cannot-commit")
+    void memberResumesThoughItsJoinMetADiskThatHadJustHung() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"));
+                MemberCalls calls = new MemberCalls(group.network)) {
+            int leader = group.leader();
+            int hung = (leader + 1) % 3;
+            int restarted = (leader + 2) % 3;
+            RaftRun leaders = runOf(group, leader);
+            Map<String, Long> runs = leaders.runs();
+            synchronized (lockAfterEachSync(runOf(group, hung))) {
+                group.crash(restarted);
+                // As its next process does before the stall is noticed.
+                var _ = calls.download(group.node(leader), Wire.JOIN + "?member=p" + restarted);
+                await("the leader has logged the join", () -> !leaders.runs().equals(runs));
+                group.service(hung).watchDisk(() -> true);
+                await(
+                        "the hung one is absent",
+                        () -> calls.report(group.node(hung)).join() == null);
+
+                group.start(restarted);
+                ComebackTest.awaitReadyOrWaiting(group, restarted);
+
+                assertThat(group.service(restarted).isReady())
+                        .as("it has resumed")
+                        .isTrue();
+            }
+        }
+    }
+
+    private static RaftRun runOf(PointerGroup group, int member) throws ReflectiveOperationException {
+        return ((Member) field(group.service(member), "member")).run();
+    }
+
+    /** The log's writer needs it. */
+    private static Object lockAfterEachSync(RaftRun run) throws ReflectiveOperationException {
+        RaftServer.Division division = (RaftServer.Division) field(run, "division");
+        return field(field(division.getRaftLog(), "fileLogWorker"), "writeTasks");
     }
 
     @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import almanac.reference.KnownBug;
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
 import java.io.IOException;
@@ -66,6 +67,21 @@ class LogFailureTest {
                 .doesNotContain("content-object")
                 .contains("content-kept");
         assertThat(afterARestart()).containsExactly("kept");
+    }
+
+    @Test
+    @KnownBug("bad-sector-under-a-partial-write")
+    void deletedContentIsWipedBehindAHeaderInABadSector() throws IOException {
+        log.markDeleted(append("deleted", "secret".repeat(2000)));
+        append("kept");
+        disk.badSector = 0;
+        LogFile restarted = LogFile.open(path, _ -> disk);
+        restarted.recover();
+        restarted.wipeDeleted();
+        restarted.wipeDeleted();
+
+        assertThat(Files.readString(path, ISO_8859_1).substring(4096).contains("secret"))
+                .isFalse();
     }
 
     @Test
@@ -189,12 +205,16 @@ class LogFailureTest {
     }
 
     private Stored.InLog append(String name) throws IOException {
-        byte[] content = ("content-" + name).getBytes(US_ASCII);
-        ByteBuffer sealed = ByteBuffer.allocate(1000)
+        return append(name, "content-" + name);
+    }
+
+    private Stored.InLog append(String name, String text) throws IOException {
+        byte[] content = text.getBytes(US_ASCII);
+        ByteBuffer sealed = ByteBuffer.allocate(1000 + content.length)
                 .put(Seal.prefixOf(name, content, 1))
                 .put(content)
                 .flip();
-        ByteBuffer group = ByteBuffer.allocate(1000);
+        ByteBuffer group = ByteBuffer.allocate(1000 + content.length);
         Stored.InLog record = log.encode(Seal.verified(name, sealed), sealed, group);
         DiskSpace space = new DiskSpace(path, Long.MAX_VALUE, Long.MAX_VALUE, () -> 0);
         space.measure(() -> 0);
