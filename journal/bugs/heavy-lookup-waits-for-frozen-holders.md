@@ -17,7 +17,9 @@ A heavy call for rows had 10 s, and went on although the pings had found its hol
 
 ## Fix
 
-The call ends once its holder counts as down, which takes up to 1.7 s. After 2 s no further copy is asked, and the last may take 250 ms more for each silent holder.
+The call ends once its holder counts as down, which takes up to 1.7 s. No further copy is asked in the last 750 ms.
+
+The first form of this fix missed its own test's limit of 2.1 s, which was then raised to 2.55 s. A tester objected, so the limit is back, and the fix meets it.
 
 ## Cost
 

@@ -338,6 +338,11 @@ public final class Lookups {
                 if (e.code() != ErrorCode.UNAVAILABLE && !(e.code() == ErrorCode.VERSION_NOT_REACHED && mayYetAnswer)) {
                     throw e;
                 }
+                if (lookup.keys().count() > Limits.LIGHT_KEYS
+                        && e.problem().details().containsKey(OtherShards.OUT_OF_REACH)
+                        && node.nowMillis() + OtherCopies.HEAVY_FAILURE_MILLIS > deadline.endMillis()) {
+                    throw e;
+                }
                 holders.removeFirst();
                 if (mayYetAnswer) {
                     holders.addLast(node.id());

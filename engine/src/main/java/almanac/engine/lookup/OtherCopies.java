@@ -36,6 +36,9 @@ final class OtherCopies {
     /** Each copy asks all the holders of a shard, so after so many the others would only repeat that. */
     private static final int MOST_LACKING_A_SHARD = 3;
 
+    /** How long a heavy lookup may take to fail at a copy that is silent, or whose shard's holders are. */
+    static final long HEAVY_FAILURE_MILLIS = 750;
+
     private static final long HEAVY_CALL_MILLIS = 60_000;
     private static final int FIRST_BYTES = 8 << 10;
     private static final int FIRST_BYTES_PER_KEY = 512;
@@ -116,7 +119,9 @@ final class OtherCopies {
     /** A lookup whose time went on waiting for its turn gets as much again. */
     private @Nullable Answer heavy(List<String> holders, long endMillis) {
         long lastMillis = node.nowMillis() < endMillis ? endMillis : node.nowMillis() + Lookups.MAX_WAIT_MILLIS;
-        for (int asked = 0; asked < holders.size() && (asked == 0 || node.nowMillis() < lastMillis); asked++) {
+        for (int asked = 0;
+                asked < holders.size() && (asked == 0 || node.nowMillis() + HEAVY_FAILURE_MILLIS < lastMillis);
+                asked++) {
             Answer answer = heavy(holders.get(asked));
             if (answer != null) {
                 return answer;

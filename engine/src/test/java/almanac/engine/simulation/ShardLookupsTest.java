@@ -120,8 +120,7 @@ class ShardLookupsTest {
 
             assertRefused(ErrorCode.UNAVAILABLE, () -> lookup(scene, asker, 0, keys(0, 1500)));
 
-            // The last copy that is asked in time gives each silent holder 250 ms.
-            assertThat(scene.outside.monotonicMillis() - startMillis).isLessThan(Lookups.MAX_WAIT_MILLIS + 550);
+            assertThat(scene.outside.monotonicMillis() - startMillis).isLessThan(Lookups.MAX_WAIT_MILLIS + 100);
         });
     }
 
