@@ -1,7 +1,7 @@
 # The manual dropped or weakened promises
 
 Names: weaker-documents
-State: open. It is about documents, so no test shows it
+State: open for two targets of time, which only benchmarks can show
 
 ## Who found it
 
@@ -17,4 +17,8 @@ These hold again, or are stated again: `duplicate_key` beside a merge, a renamed
 
 These are open bugs of their own: edit-that-repeats-an-odd-file, damaged-pack-holds-up-erasures, patch-waits-for-an-index, starved-pointer-nodes and edits-expire-late.
 
-These have not been looked at: twenty attempts for a small upload, kept versions after a drop, the cost of an unchanged source without validators, the 2 s target for a stall, the p99 on 20 nodes, and the exact limits and times that the manual no longer gives.
+The exact limits and times of W8, W17, U41, R9, R12, R14, C21, C28, O7, O16, A8, A9, A14 and M5 are in the manual again. The times were not measured anew, and the five Redis clients were not run again. Kept versions [outlast a drop](kept-versions-end-at-a-drop.md) again.
+
+Two changes weaken nothing. A small upload that gets twenty attempts still ends. A server without validators can't be asked a conditional request, and its unchanged file still makes no version.
+
+The 2 s target for a stall and the p99 on 20 nodes are stated, and still missed.
