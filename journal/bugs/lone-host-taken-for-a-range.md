@@ -1,6 +1,6 @@
 # One host with a score got its file refused as ranges in two columns
 
-Names: r1-vsync-2, lone-host-taken-for-a-range
+Names: r1-vsync-2, lone-host-taken-for-a-range, r2-vback-5
 State: fixed
 
 ## Who found it
@@ -17,7 +17,7 @@ A column is judged by most of the rows whose keys are bare addresses, and one su
 
 ## Fix
 
-A number isn't doubted while more keys are networks than are bare addresses, unless 64 are bare. Nor is it while chance could explain the keys: they must end in six zero bits in all, unless the column is named for a size or a mask.
+A number isn't doubted while more keys are networks than are bare addresses, unless 64 are bare. Nor is it while chance could explain the keys: they must end in six zero bits in all, unless the column is named for a size or a mask. That at first excused netmasks and `/27` too, which a tester found.
 
 ## Cost
 
@@ -25,4 +25,4 @@ A number isn't doubted while more keys are networks than are bare addresses, unl
 
 ## Test
 
-The first two tests of `RangeColumnTest`. Each failed without its fix.
+The first two tests of `RangeColumnTest`, and `maskOrSlashIsNoScore`. Each failed without its fix.

@@ -394,11 +394,32 @@ class BackupTest {
         assertThat(almanac.ok("export acme/prices --dir new").out().lines()).containsExactly("sku,price", "jug,12");
     }
 
-    private void failRecoveryInItsLastSteps() throws Exception {
+    @Test
+    void recoveryThatFailsWhileItRenewsTheAuthorityCanBeRunAgainOnANodeWithEveryRole() throws Exception {
+        almanac.ok("cluster init --tls --dir new --port " + FreePorts.find()
+                + " 127.0.0.1=pointer,store,commit,build,serve");
+        clusters.add(LocalCluster.open(almanac.home().resolve("new")));
+        backUpAndLoseACluster();
+        Path key = almanac.home().resolve("new/tls/ca.key");
+        Files.deleteIfExists(key);
+        Files.createDirectory(key);
+        almanac.run("recover saved --dir new").expect(Exit.FAILED);
+        assertThat(key.resolveSibling("ca.pem")).doesNotExist();
+        Files.delete(key);
+
+        assertThat(almanac.ok("recover saved --dir new").err()).contains("The CA is new");
+        assertThat(almanac.ok("export acme/prices --dir new").out().lines()).containsExactly("sku,price", "jug,12");
+    }
+
+    private void backUpAndLoseACluster() throws Exception {
         LocalCluster lost = started("lost", "");
         connect(lost, lost.config().adminToken()).table("acme/prices").replace(Csv.of("sku,price\njug,12\n"));
         almanac.ok("backup saved --dir lost");
         lost.killAll();
+    }
+
+    private void failRecoveryInItsLastSteps() throws Exception {
+        backUpAndLoseACluster();
         almanac.ok("cluster init --dir new --port " + FreePorts.find() + " 127.0.0.2=pointer,store,commit,build,serve");
         Path folder = almanac.home().resolve("new");
         FrozenFormatsTest.copy(folder, almanac.home().resolve("machine"));

@@ -108,7 +108,7 @@ public final class BackupCommand implements Callable<Integer> {
             output.remark(
                     damaged.isEmpty()
                             ? "The backup has every table again."
-                            : "Until those are mended, replaced or dropped, no earlier point is deleted.");
+                            : "Until those are mended, replaced or dropped, their last saved state is kept.");
         }
 
         @Override

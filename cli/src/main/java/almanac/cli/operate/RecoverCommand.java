@@ -1,5 +1,6 @@
 package almanac.cli.operate;
 
+import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -18,6 +19,7 @@ import almanac.server.config.KnownSettings;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -87,7 +89,9 @@ public final class RecoverCommand implements Callable<Integer> {
         Recovery.requireNew(cluster.config());
         requireTlsAsBefore(recovery, cluster.config());
         requireSettings(cluster.config());
-        Recovery.startOver(cluster.config());
+        if (Recovery.isUnfinished(cluster.config())) {
+            startOver(recovery, cluster);
+        }
         Tally checked = new Tally();
         try (Progress _ = BackupCommand.showing("Checking", checked)) {
             recovery.verify(checked);
@@ -155,6 +159,24 @@ public final class RecoverCommand implements Callable<Integer> {
         });
         settings.putAll(options.settings.all());
         return options.layout().withSettings(settings);
+    }
+
+    private void startOver(Recovery recovery, LocalCluster cluster) throws IOException, InterruptedException {
+        ClusterConfig config = cluster.config();
+        if (cluster.isOnThisMachine()) {
+            cluster.down();
+        }
+        // With that map, a store node that is a pointer node too would start the cluster.
+        for (NodeConfig node : config.with(Role.POINTER)) {
+            Path map = config.folderOf(node).resolve("pointer");
+            if (Files.exists(map)) {
+                Folders.delete(map);
+            }
+        }
+        recovery.startOver(config);
+        if (!cluster.isOnThisMachine()) {
+            CertifyCommand.setKeyApart(config, output);
+        }
     }
 
     private void requireSettings(ClusterConfig cluster) {

@@ -19,7 +19,7 @@ public final class RangeColumn {
     private static final int LONGEST_ADDRESS = 45;
     private static final int BLOCK_BITS = 8;
     private static final int TELLING_ZEROS = 6;
-    private static final Pattern EXTENT = Pattern.compile("(?i)addresses|hosts|ips|size|mask|prefix|cidr");
+    private static final Pattern EXTENT = Pattern.compile("(?i)addresses|hosts|(?<![a-z])ips|size|mask|prefix|cidr");
 
     /** @param other null unless the cell is an address of the key's family */
     private record Row(
@@ -107,7 +107,9 @@ public final class RangeColumn {
                 .filter(test)
                 .mapToInt(row -> row.address.value().setBit(BLOCK_BITS).getLowestSetBit())
                 .sum();
-        boolean mayBeChance = zeros < TELLING_ZEROS && !EXTENT.matcher(name).find();
+        boolean mayBeChance = zeros < TELLING_ZEROS
+                && rows.stream().filter(test).allMatch(row -> IpPrefixes.isNumber(row.cell))
+                && !EXTENT.matcher(name).find();
         return mayBeChance || (networks > rows.size() && !isFull()) ? null : firstOf(test, rows.size() / 2 + 1);
     }
 

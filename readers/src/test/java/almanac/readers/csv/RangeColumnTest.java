@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.reference.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeColumnTest {
     private final RangeColumn scores = new RangeColumn("score");
@@ -32,6 +34,14 @@ class RangeColumnTest {
         scores.add("192.0.2.0", "256", 2);
 
         assertThat(sizes.doubt()).isNotNull();
+        assertThat(scores.doubt()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"255.255.255.224", "/27"})
+    void maskOrSlashIsNoScore(String cell) {
+        scores.add("192.0.2.32", cell, 2);
+
         assertThat(scores.doubt()).isNotNull();
     }
 

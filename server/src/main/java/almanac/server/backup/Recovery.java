@@ -25,6 +25,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
 import almanac.server.config.SecretFile;
+import almanac.server.config.TlsFiles;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
 import almanac.server.node.Preflight;
@@ -165,10 +166,20 @@ public final class Recovery {
         return VersionJump.choose(System.currentTimeMillis(), new VersionJump.Known(wallMillis, used), declared);
     }
 
-    /** An unfinished recovery may have renewed the secret. This brings back the one that its store nodes were given. */
-    public static void startOver(ClusterConfig cluster) throws IOException {
-        Unfinished.Secrets secrets = Unfinished.of(cluster).secrets().orElse(null);
-        if (secrets != null && secrets.after().equals(cluster.secret())) {
+    public static boolean isUnfinished(ClusterConfig cluster) throws IOException {
+        return Unfinished.of(cluster).secrets().isPresent();
+    }
+
+    /** Brings back the secret that an unfinished recovery's store nodes were given, and ends a renewal of the CA that it began. */
+    public void startOver(ClusterConfig cluster) throws IOException {
+        Unfinished.Secrets secrets = Unfinished.of(cluster).secrets().orElseThrow();
+        if (secrets.withAuthority()
+                && cluster.ownHosts().stream()
+                        .anyMatch(host ->
+                                Files.notExists(TlsFiles.of(cluster, host).certificate()))) {
+            PrivateAuthority.renew(cluster);
+        }
+        if (secrets.after().equals(cluster.secret())) {
             cluster.secretFile().set(secrets.before());
         }
     }
@@ -176,12 +187,20 @@ public final class Recovery {
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
-        Unfinished.Secrets secrets = new Unfinished.Secrets(cluster.secret(), SecretFile.random());
+        boolean hasOldAuthority = PrivateAuthority.isOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
+        boolean hasNewAuthority = hasOldAuthority
+                || Unfinished.of(cluster)
+                        .secrets()
+                        .filter(Unfinished.Secrets::withAuthority)
+                        .isPresent();
+        Unfinished.Secrets secrets = new Unfinished.Secrets(cluster.secret(), SecretFile.random(), hasNewAuthority);
         Loaded loaded = fill(cluster, secrets, leastVersion, tally);
         // The folder may be the lost cluster's own, emptied of its nodes.
         cluster.adminTokenFile().renew(SecretFile.random());
         cluster.secretFile().renew(secrets.after());
-        boolean hasNewAuthority = PrivateAuthority.renewIfOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
+        if (hasOldAuthority) {
+            PrivateAuthority.renew(cluster);
+        }
         Unfinished.of(cluster).end();
         return new Result(
                 folder.locate(file),

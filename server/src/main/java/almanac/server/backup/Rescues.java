@@ -66,6 +66,11 @@ record Rescues(BackupFolder folder) {
                     header.revision(),
                     lineage.follows(header.lineage()),
                     Set.copyOf(header.damaged()).containsAll(damaged));
+        } catch (BackupException unreadable) {
+            if (!damaged.isEmpty()) {
+                throw unreadable;
+            }
+            return new Source(file, 0, true, true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -73,7 +73,8 @@ record Shelf(List<Entry> entries, List<String> unreadable) {
                 unreadable.add(file);
             }
         }
-        // One that its chain has passed can't be the newest.
+        // Neither a rescue nor one that its chain has passed can be the newest.
+        unreadable.removeIf(Rescues::isOne);
         Set<String> lost = Set.copyOf(unreadable);
         unreadable.removeIf(file -> Link.named(file)
                 .map(link -> ends.get(link.chain()))

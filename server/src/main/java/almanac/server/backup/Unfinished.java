@@ -13,8 +13,8 @@ import java.util.Optional;
  * names the backup's line, and the others have its {@link Secrets}. A crash or a copy of the folder may leave it behind, so it excuses only what a recovery writes.
  */
 record Unfinished(Path file) {
-    /** The cluster's secret, which a recovery renews as it ends. */
-    record Secrets(String before, String after) {}
+    /** The cluster's secret, which a recovery renews as it ends, and whether it renews the CA too. */
+    record Secrets(String before, String after, boolean withAuthority) {}
 
     static Unfinished of(ClusterConfig cluster) {
         return new Unfinished(cluster.folder().resolve("recovery.unfinished"));
@@ -31,11 +31,16 @@ record Unfinished(Path file) {
 
     Optional<Secrets> secrets() throws IOException {
         List<String> lines = exists() ? Files.readAllLines(file) : List.of();
-        return lines.size() < 3 ? Optional.empty() : Optional.of(new Secrets(lines.get(1), lines.get(2)));
+        return lines.size() < 4
+                ? Optional.empty()
+                : Optional.of(new Secrets(lines.get(1), lines.get(2), Boolean.parseBoolean(lines.get(3))));
     }
 
     void begin(String line, Secrets secrets) throws IOException {
-        Disk.replace(file, line + "\n" + secrets.before() + "\n" + secrets.after() + "\n", "rw-------");
+        Disk.replace(
+                file,
+                line + "\n" + secrets.before() + "\n" + secrets.after() + "\n" + secrets.withAuthority() + "\n",
+                "rw-------");
     }
 
     void end() throws IOException {

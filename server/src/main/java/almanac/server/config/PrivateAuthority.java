@@ -85,28 +85,24 @@ public final class PrivateAuthority {
         return isOwn ? Optional.of(authority.keyBeside()).filter(Files::exists) : Optional.empty();
     }
 
-    /**
-     * Replaces the authority and the hosts' certificates if the authority is the cluster's own, and was there at that time.
-     *
-     * @return whether it did
-     */
-    public static boolean renewIfOlder(ClusterConfig cluster, Instant time) throws IOException {
-        PrivateAuthority authority = new PrivateAuthority(cluster);
-        if (!cluster.usesTls()
-                || cluster.settings().keySet().stream().anyMatch(name -> name.startsWith("tls_"))
-                || read(authority.certificateFile, X509CertificateHolder.class)
+    /** Whether the cluster has an authority of its own, which was there at that time. */
+    public static boolean isOlder(ClusterConfig cluster, Instant time) throws IOException {
+        return cluster.usesTls()
+                && cluster.settings().keySet().stream().noneMatch(name -> name.startsWith("tls_"))
+                && !read(TlsFiles.authoritiesOf(cluster), X509CertificateHolder.class)
                         .getNotBefore()
                         .toInstant()
                         .plus(CLOCK_SLACK)
-                        .isAfter(time)) {
-            return false;
-        }
+                        .isAfter(time);
+    }
+
+    /** Replaces the authority and the hosts' certificates. Until that is done, some host has none. */
+    public static void renew(ClusterConfig cluster) throws IOException {
         for (NodeConfig node : cluster.nodes()) {
             Files.deleteIfExists(TlsFiles.of(cluster, node.host()).certificate());
         }
-        Files.delete(authority.certificateFile);
+        Files.deleteIfExists(TlsFiles.authoritiesOf(cluster));
         issueMissing(cluster, cluster.ownHosts());
-        return true;
     }
 
     private Path keyFile() throws IOException {

@@ -8,9 +8,11 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,17 @@ class UpkeepTest {
             upkeep.makeRoom(cluster, List.of());
             assertThat(folder.files()).containsExactly(new Link(2, "bbbbbbbb", 1, true).name());
         }
+    }
+
+    @Test
+    void damagedRescueHoldsNothingUpOnceNoTableIsDamaged() throws IOException {
+        String rescue = "20270105T120000.000Z-0123abcd-rescued.backup";
+        Files.writeString(home.resolve(rescue), "Alm");
+        BackupFolder folder = new BackupFolder(new DiskVault(home));
+
+        assertThat(Shelf.of(folder).unreadable()).isEmpty();
+        assertThat(new Rescues(folder).keep(List.of(), Lineage.withoutIdentity("admin", 1), List.of(), Set.of()))
+                .containsExactly(rescue);
     }
 
     private void write(Link link, Identity identity, long revision) throws IOException {
