@@ -1,7 +1,7 @@
 # One tenant's cold table slowed all tenants of a Java client
 
-Names: user-1
-State: fixed
+Names: user-1, cold-table-held-up-a-shared-client
+State: open for a burst, and for forwarded lookups. No fix of those has been tried
 
 ## Who found it
 
@@ -25,4 +25,4 @@ Nothing for a read that doesn't wait. A node stops a connection while 10,000 key
 
 ## Test
 
-`SlowTableTest`, and `RespTest.inAnyOrderACommandThatWaitsHoldsUpNoOther`.
+`SlowTableTest`, and `RespTest.inAnyOrderACommandThatWaitsHoldsUpNoOther`. `SlowTableTest.burstBeforeTheFirstReplyCannotFillThatRoomEither` is expected to fail.

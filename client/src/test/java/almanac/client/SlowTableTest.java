@@ -2,6 +2,7 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +55,32 @@ class SlowTableTest extends FakeCluster {
 
         disk.complete(null);
         assertThat(slow).allMatch(rows -> rows.join().found(499));
+    }
+
+    @Test
+    @KnownBug("cold-table-held-up-a-shared-client")
+    void burstBeforeTheFirstReplyCannotFillThatRoomEither() {
+        FakeCopy copy = copies.get(2);
+        placement.put(COLD.toString(), List.of("c"));
+        copy.waitsByTable.put(COLD.toString(), disk);
+        lookups = almanac.openLookups(PATIENT);
+        lookups.get(query("acme/hosts", "h"));
+
+        copy.freeze();
+        List<CompletableFuture<Rows>> slow = IntStream.range(0, 30)
+                .mapToObj(i -> lookups.getAsync(new Query(COLD, Collections.nCopies(500, "k"))))
+                .toList();
+        // The first shows that the client has dealt with the burst, and the second that the copy has read it.
+        lookups.get(PRICES, "k");
+        copy.revive();
+        lookups.get(query("acme/hosts", "h"));
+
+        assertThat(slow).noneMatch(CompletableFuture::isDone);
+        assertThat(copy.lookups.stream()
+                        .filter(words -> words.contains(COLD.toString()))
+                        .count())
+                .as("lookups of 500 keys that wait at the node")
+                .isLessThan(20);
     }
 
     @Test
