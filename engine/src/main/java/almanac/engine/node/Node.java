@@ -92,7 +92,7 @@ public record Node(
                 new Claims(id, scheduler, catalog, calls),
                 files,
                 layers,
-                new FileRows(scheduler, new RowHosts(id, scheduler, calls, members, holders), layers),
+                new FileRows(scheduler, new RowHosts(id, scheduler, calls, members, holders, catalog), layers),
                 new Snapshots(scheduler, files, settings),
                 new Workspace(
                         scheduler, 2 * settings.cacheBytes(), settings.sizes().smallStepBytes()));

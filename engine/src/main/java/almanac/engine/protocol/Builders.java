@@ -2,8 +2,8 @@ package almanac.engine.protocol;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
-import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Unsound;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Members;
 import almanac.engine.core.Role;
@@ -15,11 +15,6 @@ import java.util.List;
 public record Builders(Members members, Catalog catalog) {
     /** More than a sender's link keeps busy. Each of them opens a nightly file's previous one, and keeps that on its disk. */
     private static final int MOST_SHARING = 8;
-
-    /** Marks a builder, by its id. */
-    record Unsound() {
-        static final Family<Unsound> FAMILY = Family.of("unsound/", Unsound.class);
-    }
 
     /** Any thread. */
     public List<String> ranked(TableName table) {
@@ -46,7 +41,7 @@ public record Builders(Members members, Catalog catalog) {
     }
 
     public boolean isSound(String builder) {
-        return !catalog.has(Unsound.FAMILY.key(builder));
+        return !Unsound.includes(catalog, builder);
     }
 
     public void mark(String builder, boolean sound) {

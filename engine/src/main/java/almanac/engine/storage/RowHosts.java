@@ -1,7 +1,9 @@
 package almanac.engine.storage;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Sharding;
+import almanac.engine.catalog.Unsound;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
@@ -40,13 +42,15 @@ public final class RowHosts {
     private final Calls calls;
     private final Members members;
     private final Holders holders;
+    private final Catalog catalog;
 
     /** The tables of whose rows no holder gave some when last asked, and no builder has given any since. */
     private final Set<TableName> unopened = new HashSet<>();
 
     private int turn;
 
-    public RowHosts(String self, Scheduler scheduler, Calls calls, Members members, Holders holders) {
+    public RowHosts(String self, Scheduler scheduler, Calls calls, Members members, Holders holders, Catalog catalog) {
+        this.catalog = catalog;
         this.self = self;
         this.scheduler = scheduler;
         this.calls = calls;
@@ -89,9 +93,9 @@ public final class RowHosts {
         if (!source.mayOpen()) {
             throw ErrorCode.UNAVAILABLE.because("No copy of " + source.table() + " answers. Try again.");
         }
-        String builder = members.with(Role.BUILD).contains(self)
+        String builder = members.with(Role.BUILD).contains(self) && !Unsound.includes(catalog, self)
                 ? self
-                : members.ranked(Role.BUILD, source.table().toString()).getFirst();
+                : builderFor(source.table());
         List<Integer> team = teamsOf(source).stream()
                 .map(Sharding.Team::shards)
                 .filter(shards -> shards.contains(shard))
@@ -107,6 +111,13 @@ public final class RowHosts {
         reply = members.call(builder, opening, 3 * PROMPT_MILLIS);
         unopened.remove(source.table());
         return reply;
+    }
+
+    private String builderFor(TableName table) {
+        return members.liveFirst(members.ranked(Role.BUILD, table.toString()).stream()
+                        .sorted(Comparator.comparing(builder -> Unsound.includes(catalog, builder)))
+                        .toList())
+                .getFirst();
     }
 
     /** Starts with another of the live holders each time. Null if none answers. */

@@ -1,5 +1,6 @@
 package almanac.engine.tenant;
 
+import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Horizon;
@@ -12,11 +13,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest idempotency keys that made a tenant, or found none to delete. They are apart from the {@link Tenant}, whose
+ * The idempotency keys that made a tenant, or found none to delete. They are apart from the {@link Tenant}, whose
  * record must not change while it lives, and may not exist.
  */
 record TenantKeys(List<Use> uses) {
-    static final int REMEMBERED = 100;
+    static final int REMEMBERED = 1000;
 
     private static final Family<TenantKeys> FAMILY =
             Family.of("tenant-keys/", TenantKeys.class).decodedForEachRead();
@@ -43,8 +44,11 @@ record TenantKeys(List<Use> uses) {
 
     static void remember(Catalog catalog, String tenant, long key, Outcome outcome, Transaction transaction) {
         List<Use> uses = Stream.concat(Stream.of(new Use(key, outcome, catalog.revision())), unexpired(catalog, tenant))
-                .limit(REMEMBERED)
                 .toList();
+        if (uses.size() > REMEMBERED) {
+            throw Budget.tooMany("A tenant can be made, or deleted in vain, " + REMEMBERED
+                    + " times while idempotency keys last. Try again later, or use another name.");
+        }
         transaction.replace(catalog.read(FAMILY, tenant), new TenantKeys(uses));
     }
 

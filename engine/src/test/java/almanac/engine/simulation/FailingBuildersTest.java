@@ -11,8 +11,10 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
+import almanac.engine.task.Tasks;
 import almanac.engine.upload.MergePause;
 import almanac.engine.upload.PartUploads;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,23 @@ class FailingBuildersTest {
             scene.cluster.with(Role.SERVE).forEach(machine -> machine.disk.mend());
             scene.settle();
         });
+    }
+
+    @Test
+    void patchWithoutACopyGetsItsRowFromABuilderWhoseScratchDiskWorks() {
+        for (String broken : List.of("build-1", "build-2")) {
+            Scene.large(scene -> {
+                scene.replace("", file(20, "1"));
+                scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+                scene.cluster.machine(broken).disk.breakDown();
+                scene.outside.sleep(5000);
+                // A disk is known to fail only once it has been used.
+                Tasks.attempt("patch", () -> scene.patch("k0", "a=2"));
+                scene.outside.sleep(2000);
+
+                scene.patch("k1", "a=2");
+            });
+        }
     }
 
     @Test
