@@ -103,7 +103,7 @@ Five senders of 8 cores each ran `bench midnight --cli --large 2 --rate 34 --tab
 | 6c20b933 | 42, but **one sender's upload failed** | 22% | 170 to 326, 3,800 to 4,500 | 1,204, 7,211 |
 | And a part leaves a slow builder only once | 34 | 11% | 181 to 248, 5,200 to 6,000 | 427, 5,928 |
 
-The client had moved one part until its attempts were used up. Nothing was committed. No test covers that mend, and it ran only once.
+The client had moved one part until its attempts were used up. Nothing was committed. That mend ran only once there. `CrewTest.partMovesOnlyOnceWhenEveryBuilderHasTurnedSlow` has covered it since.
 
 **The small uploads' p99 is far worse than [before](midnight.md#on-separate-machines),** and a few got 429. With senders of 4 cores it was 1.2 s. The busiest builder's cores were full, and up to 400 parts are now in flight where
 there were 240. Which of these is the cause was not traced.

@@ -21,7 +21,7 @@ A model fixed it. A folder always goes in parts, so it is listed again after its
 
 ## Cost
 
-A few more requests. A folder's only Parquet or JSON Lines file is sent even if it is the table's last file. A key that an earlier release used for such a folder, or that was used for the file by its own name, is refused as reused.
+A few more requests. A folder's only Parquet or JSON Lines file is sent even if it is the table's last file. A key that was used for such a folder is refused for the file by its own name. This fix brought r2-vsync-2.
 
 ## Test
 

@@ -17,11 +17,11 @@ The place for which validators hold left the query out, since a signed one diffe
 
 ## Fix
 
-The query counts unless it has a signature.
+The query counts, but for the parameters of the usual signatures.
 
 ## Cost
 
-A redirect whose unsigned query differs at each request costs a whole reading at each pass.
+A redirect whose query differs in any other parameter at each request costs a whole reading at each pass.
 
 ## Test
 

@@ -234,6 +234,9 @@ class ClientOnClusterTest {
         assertThat(refusal(() -> table.openMerge(UploadOptions.DEFAULT).putPart(1, Csv.of(cut))))
                 .isEqualTo("file_unreadable");
         assertThat(refusal(() -> table.merge(Csv.of(cut).gzipped()))).isEqualTo("invalid_request");
+        Csv escaped = Csv.of(() -> new ByteArrayInputStream("sku,price\r\nb,1\\\r\n".getBytes(StandardCharsets.UTF_8)));
+        assertThat(refusal(() -> table.merge(escaped, UploadOptions.DEFAULT.backslashEscapes(true))))
+                .isEqualTo("file_unreadable");
         assertThat(table.merge(Csv.ofWhole(cut)).version()).isEqualTo(version + 1);
     }
 

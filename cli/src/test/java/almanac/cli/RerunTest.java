@@ -132,6 +132,8 @@ class RerunTest {
         table.replace(Csv.of("sku,note\nk1,1200\n"));
         String command = table.name() + " - --merge < <(printf 'sku,note\\nk1,12' | gzip)";
         assertThat(upload(command + key).expect(Exit.REFUSED).err()).contains("stops inside a line");
+        String escaped = table.name() + " - --merge --escape backslash < <(printf 'sku,note\\nk1,12\\\\\\n')";
+        assertThat(upload(escaped + key).expect(Exit.REFUSED).err()).contains("stops inside a line");
         assertThat(versionOf(command + " --whole")).isEqualTo(2);
     }
 
@@ -256,6 +258,17 @@ class RerunTest {
         assertThat(table.uploads())
                 .filteredOn(upload -> upload.result().isPresent())
                 .hasSize(1);
+    }
+
+    /** Release 0.3.0-preview sent such a folder as this one sends the file. */
+    @Test
+    void aFolderGetsTheOutcomeOfAKeyUnderWhichItsOnlyFileWentInOneRequest() throws Exception {
+        Files.createDirectories(almanac.home().resolve("keyed"));
+        almanac.write("keyed/1.csv", "sku,note\nk1,a\n");
+        for (String path : List.of("keyed/1.csv", "keyed")) {
+            assertThat(versionOf("acme/keyed-folder " + path + " --idempotency-key night"))
+                    .isEqualTo(1);
+        }
     }
 
     @Test

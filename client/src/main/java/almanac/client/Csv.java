@@ -224,8 +224,10 @@ public final class Csv {
     }
 
     /** For a stream. Other formats show by themselves that they were cut inside a row. */
-    Csv inWholeLines() {
-        return type.equals(CSV) ? new Csv(() -> new WholeLines(origin.forCall()), type, encoding, progress) : this;
+    Csv inWholeLines(boolean mayEscape) {
+        return type.equals(CSV)
+                ? new Csv(() -> new WholeLines(origin.forCall(), mayEscape), type, encoding, progress)
+                : this;
     }
 
     /** Reads none of the bytes. -1 if it is unknown. */

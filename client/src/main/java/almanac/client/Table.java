@@ -249,11 +249,11 @@ public final class Table {
     }
 
     /** A stream's writer may have died inside a cell, which would then replace a whole one. Compression hides that. */
-    Csv guardedForMerge(Csv stream) {
+    Csv guardedForMerge(Csv stream, boolean mayEscape) {
         if (stream.hidesItsLastLine()) {
             throw untrustedStream();
         }
-        return stream.inWholeLines();
+        return stream.inWholeLines(mayEscape);
     }
 
     /** A stream whose writer dies ends just like a whole file, and the rows that it lacks would be removed. */
@@ -328,7 +328,9 @@ public final class Table {
 
     public UploadResult merge(Csv file, UploadOptions options) {
         UploadOptions begun = file.isSlowToRead() ? beginMerge(options) : options;
-        Csv guarded = file.mayEndUnnoticed() && options.trustsItsFile() ? guardedForMerge(file) : file;
+        Csv guarded = file.mayEndUnnoticed() && options.trustsItsFile()
+                ? guardedForMerge(file, options.hasBackslashEscapes())
+                : file;
         return send("/merge", guarded.pinned(), begun);
     }
 

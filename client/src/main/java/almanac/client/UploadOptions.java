@@ -224,6 +224,10 @@ public final class UploadOptions {
         return new UploadOptions(more, write, isBegun);
     }
 
+    boolean hasBackslashEscapes() {
+        return List.of("backslash").equals(query.get("escape"));
+    }
+
     boolean hasBase() {
         return isBegun || query.containsKey("base");
     }

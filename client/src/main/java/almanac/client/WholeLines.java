@@ -5,8 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** A stream of text, which fails in place of its end unless that follows a line break. */
-record WholeLines(Content stream) implements Content {
+/**
+ * A stream of text, which fails in place of its end unless that follows a line break.
+ *
+ * @param mayEscape whether a backslash may make a line break a part of its cell
+ */
+record WholeLines(Content stream, boolean mayEscape) implements Content {
     @Override
     public long length() {
         return -1;
@@ -21,21 +25,32 @@ record WholeLines(Content stream) implements Content {
     public Reading open() throws IOException {
         Reading reading = stream.open();
         return new Reading() {
-            private byte last = '\n';
+            private boolean isInsideLine;
+            private boolean isAfterBackslash;
+            private boolean isAfterEscapedReturn;
 
             @Override
             public @Nullable ByteBuffer next() throws IOException {
                 ByteBuffer piece = reading.next();
                 if (piece != null) {
-                    // In UTF-16 a zero may follow the line break.
-                    for (int at = Math.max(piece.position(), piece.limit() - 2); at < piece.limit(); at++) {
-                        last = piece.get(at) == 0 ? last : piece.get(at);
+                    for (int at = piece.position(); at < piece.limit(); at++) {
+                        pass(piece.get(at));
                     }
-                } else if (last != '\n' && last != '\r') {
+                } else if (isInsideLine) {
                     throw new CommandOutput.FailedException(
                             "the stream stops inside a line, as if its writer had died. To trust it, use Csv.ofWhole");
                 }
                 return piece;
+            }
+
+            private void pass(byte next) {
+                // In UTF-16 each of these characters has a zero beside it.
+                if (next != 0) {
+                    boolean isEscaped = isAfterBackslash || (isAfterEscapedReturn && next == '\n');
+                    isInsideLine = isEscaped || (next != '\n' && next != '\r');
+                    isAfterEscapedReturn = isEscaped && next == '\r';
+                    isAfterBackslash = mayEscape && !isEscaped && next == '\\';
+                }
             }
 
             @Override

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends a source's files as one upload, which commits only if all were read whole and the source is still the same. */
 final class Delivery {
     private static final int PARTS_AT_ONCE = 4;
+    private static final long NO_FILES_ROWS = 2_000_000_000;
 
     private final Table table;
     private final boolean merges;
     private final Labels labels;
     private final @Nullable UploadOptions refusingDuplicates;
+    private final UploadOptions given;
     private UploadOptions begun;
 
     Delivery(Table table, Source source, Labels labels) {
@@ -31,7 +33,8 @@ final class Delivery {
         this.merges = source.merges();
         this.labels = labels;
         this.refusingDuplicates = source.refusingDuplicates();
-        this.begun = source.options();
+        this.given = source.options();
+        this.begun = given;
     }
 
     /** Edits and merges from now on count as newer than the files, however long those take to watch and to read. */
@@ -43,27 +46,56 @@ final class Delivery {
         return send(found, begun.source(tag).ifSource(lastTag));
     }
 
-    /** The files' order only chooses among differing rows of one key. Where those are allowed, a dry run tells whether there are any. */
+    /** The files' order only chooses among differing rows of a key that is in several of them. Dry runs tell whether there are any. */
     boolean dependsOnOrder(Origin.Found found) throws IOException {
+        if (refusingDuplicates == null || !hasDifferingRows(found, refusingDuplicates)) {
+            return false;
+        }
+        long keysOfEach = 0;
+        for (Origin.Piece piece : found.pieces()) {
+            keysOfEach += keysIn(new Origin.Found(found.stamp(), List.of(piece), () -> {}));
+        }
+        return keysOfEach > keysIn(found);
+    }
+
+    private boolean hasDifferingRows(Origin.Found found, UploadOptions refusing) throws IOException {
         try {
-            if (refusingDuplicates != null) {
-                send(found, refusingDuplicates.dryRun(true));
-            }
+            send(found, refusing.dryRun(true).expectRows(NO_FILES_ROWS));
             return false;
         } catch (RefusedException refused) {
-            if (!refused.code().equals("duplicate_key")) {
+            if (!Feed.isLasting(refused)) {
                 throw refused;
             }
-            return true;
+            // Files that are refused for any other cause would be so in either order.
+            return refused.code().equals("duplicate_key");
+        }
+    }
+
+    /** The refusal of a wrong count has the right one, and comes before that of any other guard. */
+    private long keysIn(Origin.Found found) throws IOException {
+        try {
+            send(found, given.dryRun(true).expectRows(NO_FILES_ROWS));
+            return NO_FILES_ROWS;
+        } catch (RefusedException refused) {
+            return switch (refused.code()) {
+                case "row_count_mismatch" -> refused.problem().detail("rows").asLong();
+                case "empty_upload" -> 0;
+                default -> throw refused;
+            };
         }
     }
 
     private UploadResult send(Origin.Found found, UploadOptions options) throws IOException {
         List<Origin.Piece> pieces = found.pieces();
         if (pieces.size() == 1) {
-            Csv file = labels.of(pieces.getFirst().fetch(), pieces.getFirst().name());
-            found.unchanged().run();
-            return merges ? table.merge(file, options) : table.replace(file, options);
+            Path fetched = pieces.getFirst().fetch();
+            try {
+                Csv file = labels.of(fetched, pieces.getFirst().name());
+                found.unchanged().run();
+                return merges ? table.merge(file, options) : table.replace(file, options);
+            } finally {
+                Files.deleteIfExists(fetched);
+            }
         }
         Upload upload = merges ? table.openMerge(options) : table.openUpload(options);
         try {

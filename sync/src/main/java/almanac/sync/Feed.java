@@ -131,11 +131,16 @@ final class Feed {
             UploadResult result = delivery.send(found, found.stamp().newTag(address), note.tag());
             return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
-            if (!LOST_RACES.contains(e.code()) && !PASSING_REFUSALS.contains(e.code())) {
+            if (isLasting(e)) {
                 refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
             }
             throw e;
         }
+    }
+
+    /** Whether the same file would be refused again. */
+    static boolean isLasting(RefusedException refused) {
+        return !LOST_RACES.contains(refused.code()) && !PASSING_REFUSALS.contains(refused.code());
     }
 
     private Pass ended(Result result, String message) {

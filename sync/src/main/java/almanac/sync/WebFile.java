@@ -21,12 +21,19 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Asks for a source's URL. It follows redirects itself, since Java's client would take secret headers to any host. */
 record WebFile(Source source, HttpClient client) {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int MAX_REDIRECTS = 5;
     private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+
+    /** The parameters of S3's, Google's, Azure's and CloudFront's signed URLs. Another's only cost a reading. */
+    private static final Pattern SIGNING =
+            Pattern.compile("(?i)(x-(amz|goog)-[^=]*|sig|signature|expires|policy|awsaccesskeyid|jwt|s[et]|sk[et])=.*");
 
     /**
      * @param isKnown whether the file still has the validators that were given. Its bytes are then not to be read
@@ -85,11 +92,13 @@ record WebFile(Source source, HttpClient client) {
         throw new IOException("the source redirects more than " + MAX_REDIRECTS + " times");
     }
 
-    /** A query may choose the file. One that is signed differs at each request, so it can't be compared. */
+    /** A query may choose the file, but what signs it differs at each request. */
     private static String placeOf(URI address) {
-        String query = address.getRawQuery();
-        boolean counts = query != null && !query.matches("(?i)(.*[&-])?(sig|signature)=.*");
-        return Digests.of(originOf(address) + address.getRawPath() + (counts ? "?" + query : ""));
+        return Digests.of(originOf(address)
+                + address.getRawPath()
+                + Stream.of(requireNonNullElse(address.getRawQuery(), "").split("&", -1))
+                        .filter(SIGNING.asMatchPredicate().negate())
+                        .collect(Collectors.joining("&")));
     }
 
     private static boolean tellsItsEnd(HttpHeaders headers) {

@@ -107,7 +107,22 @@ final class Delivery {
         if (isCuttable && file.fillsSeveralParts()) {
             return inParts(file);
         }
-        return bookmark.isInParts() ? ofFiles(uncut) : inOneRequest(file);
+        return bookmark.isInParts() && !isGivenKeyTaken(uncut) ? ofFiles(uncut) : inOneRequest(file);
+    }
+
+    /** An earlier release sent a folder's only file in one request, and only that way leads to its key's outcome. */
+    private boolean isGivenKeyTaken(ManyFiles uncut) {
+        try {
+            if (bookmark.hasGivenKey()) {
+                var _ = uncut.open(bookmark.key());
+            }
+            return false;
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("idempotency_key_reused")) {
+                throw refused;
+            }
+            return true;
+        }
     }
 
     Outcome<UploadResult> ofFiles(ManyFiles files) throws IOException, InterruptedException {

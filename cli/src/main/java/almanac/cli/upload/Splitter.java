@@ -59,7 +59,6 @@ final class Splitter implements AutoCloseable {
     private long offset;
     private int parts;
     private boolean finished;
-    private byte lastByte = '\n';
 
     private long sourceBytes;
     private long textBytes;
@@ -126,7 +125,7 @@ final class Splitter implements AutoCloseable {
 
     /** Whether the text has been read to its end, and its last line has no line break. */
     boolean endsInsideLine() {
-        return text.ended() && lastByte != '\n' && lastByte != '\r';
+        return text.ended() && cutter.endsInsideLine();
     }
 
     /** Whether the parts' rows are the source's own bytes. */
@@ -185,9 +184,6 @@ final class Splitter implements AutoCloseable {
         }
         text.requireWhole(1);
         textBytes += next.length();
-        if (next.length() > 0) {
-            lastByte = next.array()[next.to() - 1];
-        }
         expansion = (double) textBytes / Math.max(1, sourceBytes);
         return next;
     }

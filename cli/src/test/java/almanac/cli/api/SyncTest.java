@@ -249,12 +249,14 @@ class SyncTest extends ApiContract {
     @Test
     void redirectWhoseQueryNamesAnotherFileIsFollowedThoughItsTagIsTheSame() {
         web.createContext("/latest", exchange -> {
-            exchange.getResponseHeaders().add("Location", "/prices?id=" + changes.get());
+            exchange.getResponseHeaders().add("Location", "/prices?id=" + changes.get() + "&sig=" + answered.size());
             exchange.sendResponseHeaders(302, -1);
             exchange.close();
         });
         publish(A);
         pass(url().replace("/prices", "/latest"));
+        pass(url().replace("/prices", "/latest"));
+        assertThat(answered.getLast()).as("under a new signature").startsWith("304");
         served = B.getBytes(UTF_8);
         changes.incrementAndGet();
         pass(url().replace("/prices", "/latest"));

@@ -248,6 +248,22 @@ class SyncWritersTest extends ApiContract {
         assertThat(http.get(table).version()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderOfFilesThatShareNoKeyIsNoChangeThoughOneHasAKeyTwice(boolean addsColumn) {
+        for (int first : List.of(0, 1)) {
+            s3.put(key(first), HEADER + "a,one\na,other\n");
+            s3.put(key(1 - first), HEADER + "b,one\n");
+            s3.put(key(2), HEADER);
+            s3.put(marker(), "first " + first);
+            assertThat(pass(prefix(), LAST_WINS)).isEqualTo(first == 0 ? Result.UPLOADED : Result.UNCHANGED);
+            almanac.table(tenantName, "prices").setMaxRemovedPercent(1);
+            if (addsColumn) {
+                almanac.table(tenantName, "prices").addColumns(List.of("added" + first));
+            }
+        }
+    }
+
     @Test
     void orderThatChoosesAnotherOfAKeysRowsIsAChange() {
         for (int last : List.of(1, 0)) {

@@ -71,6 +71,11 @@ public final class RecordCutter {
         }
     }
 
+    /** Call after the last text. A line break that is escaped belongs to its cell, and ends no line. */
+    public boolean endsInsideLine() {
+        return !isLineBreak(tail.array()[tail.to() - 1]);
+    }
+
     /** Whether a file that ends with what {@link #take} would remove passes {@link #checkEnd}. */
     public boolean mayEndHere() {
         cutRest();
