@@ -200,9 +200,9 @@ public final class LocalCluster {
         }
     }
 
-    /** Whether every node's host is this machine's loopback address. */
+    /** Whether this folder starts nodes, and all on this machine's loopback address. */
     public boolean isOnThisMachine() {
-        return config.nodes().stream().allMatch(node -> node.host().equals(Ports.LOOPBACK));
+        return config.ownHosts().equals(List.of(Ports.LOOPBACK));
     }
 
     /** Ends one node with SIGKILL, as a crash would, and waits until it is gone. */
@@ -219,10 +219,11 @@ public final class LocalCluster {
 
     /** Whether it is known that no node is running. Nodes on other machines may be. */
     public boolean isDown() throws IOException {
+        if (!isOnThisMachine()) {
+            return false;
+        }
         for (NodeConfig node : config.nodes()) {
-            if (node.runsElsewhere()
-                    || !node.host().equals(Ports.LOOPBACK)
-                    || process(node).isPresent()) {
+            if (node.runsElsewhere() ? Ports.isListening(node) : process(node).isPresent()) {
                 return false;
             }
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -80,6 +81,14 @@ class AdmissionTest {
     })
     void emptyNodeIsAdmittedOnlyWhileEveryObjectHasAnotherReplica(String store, String expected) {
         assertThat(verdict(roll(store))).isEqualTo(expected);
+    }
+
+    @Test
+    @KnownBug("r2-vlate-1")
+    void folderThatAnEarlierReleaseOnlyOpenedIsNotInherited(@TempDir Path opened) throws IOException {
+        Files.createFile(opened.resolve("format-1"));
+
+        assertThat(Standing.open(opened)).isEqualTo(Standing.NEW);
     }
 
     @Test

@@ -1,0 +1,39 @@
+package almanac.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SeedsInAFolderTest {
+    @Test
+    void seedOfAnotherHostLeavesAStoppedClusterLocalAndDown(@TempDir Path dir) throws IOException {
+        int port = FreePorts.find();
+        NodeConfig seed = NodeConfig.of(node("joined", "127.0.0.2", port + 10).entry());
+        new ClusterConfig(dir, List.of(node("own", "127.0.0.1", port), seed), Map.of()).write();
+
+        assertThat(LocalCluster.open(dir).isOnThisMachine()).isTrue();
+        assertThat(LocalCluster.open(dir).isDown()).isTrue();
+    }
+
+    private static NodeConfig node(String id, String host, int port) {
+        return new NodeConfig(
+                id,
+                List.of(Role.values()),
+                URI.create("http://" + host + ":" + port),
+                id,
+                port + 1,
+                port + 2,
+                port + 3,
+                port + 4,
+                port + 5);
+    }
+}
