@@ -23,26 +23,36 @@ The testers judged the changed tests that they read to be as strict, with these 
 - The changed copy of the script contracts-2 is weaker, since its writer ends after 30 s. It should also demand that no version was made.
 - `FrozenFormatsTest` lets `bytes` differ after a recovery for every table. It differs for one, whose three runs of edits become one.
 - The reference `LateUndo` shared a shortcut with the product, and so missed r1-vcol-1 and r1-vcol-2.
-- `RetryMatrixTest` now expects a last file that goes in parts to pass by the rules of its opening. No tester has seen that change.
+- `RetryMatrixTest` now expects a last file that goes in parts to pass by the rules of its opening. A later tester judged that right.
 
-## Leads that nobody has traced
+## The second testing
 
-| Lead | Evidence |
+Its finds have names that begin with `r2-`. The machine was shared, and its load was often over 100, so no time below proves anything.
+
+| Tester | Build | Found | Held |
+|---|---|---|---|
+| The core | 37b38bd1 | 4: a hang, and three wrong statuses | About 240,000 recorded requests had no lost write or wrong row. Of the promises, 195 held in whole or in part, 9 broke, and **180 were not checked** |
+| Clients, connectors and the page | 37b38bd1 | 8, two of them losses | 90,753 values through the Java client under faults. 110 of its 21,714 lookups failed, which nobody traced |
+| The operator's tools | 37b38bd1 | 4 | Loaded, killed upgrades from all four releases, and a recovery of each one's backup. Installation with TLS, `force`, and two followers beside an S3 store |
+| Fixes of backups, the status and ranges | 63ea4e99 | 5, four of them new. One deleted backups | 101 variants of a file of ranges |
+| Fixes of the store and lookups | f9b45f0e | 2, both new | 14 rounds of kills and power cuts, and 15 outages in which no node went back |
+| Fixes of undos and sync | f9b45f0e | 4, one of them new | 91 of 92 random tables equalled their twins that never got the undone file |
+| Mends of the server | edfffc39 and later | 3, one of them new | |
+| Mends of the engine and sync | edfffc39 and later | 3, one of them new | |
+
+The testers judged the changed tests to be as strict, with these exceptions:
+
+- A test that a rebooted node forwards lookups in an outage became an expected failure. That node now refuses, since it can't know that it wouldn't go back.
+- A new test of heavy lookups had its limit raised from 2.1 to 2.55 s. It is back at 2.1, and passes.
+- The new copy of contracts-2 demands that no version was made, but a sync that hangs would pass it too.
+
+## Fresh seeds
+
+Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer, and neither is fixed.
+
+| Test and seed | What happens |
 |---|---|
-| A store log with flipped bits vanished at a restart, perhaps taken for a torn write, and its table stayed damaged. 96c6bcdd does the same | Seen |
-| A dry run or a refused first upload to a name that is no table leaves rows in the store, and a purge of that name gets 404 | Seen once |
-| An accepted replace was refused for lack of room with one of four serving disks full, in a pointer outage | Seen once |
-| After power cuts, 33 of 70 purges got 409, apparently for attempts that were settled | Seen |
-| Lookups got `unavailable` or no reply just after load began, with no fault | Seen |
-| A builder of 0.2.0 that missed the upgrade answered 503 without `needs_operator` | Seen once |
-| An open replace with a large part gets `upload_closed` after two added columns, once the history has passed | Seen |
-| The command line refuses a file of one column if a row like `(3 rows)` ends a part | Seen |
-| Java refuses `Csv.of(stream)` on a resumed upload, even for a merge. On Java 17, `close()` doesn't end a running export | Seen |
-| In merge mode, a source overwrites merges that are saved during sync's watch, against the manual | Seen |
-| `clean` showed as a trouble just after a reboot beside a dead disk | Seen |
-| A merge can hide a duplicate key in a replace that has a column which was added after its base | Read |
-| A full backup target is never tidied. A follower's clock that jumps ahead deletes earlier points. A rerun of `recover` ignores `--set` | Read |
-| Sync remakes a dropped table from an undone file. An invalid header may show its secret in sync's output | Read |
-| A Java stream's retry may be called refused if its first attempt commits between two of its requests | Read |
-| An earlier client's `where("name", "en:x")` may now match a column `name:en` | Read |
-| Hung disks on all serving nodes may give the verdict `down` while lookups work | Read |
+| `TwinsTest`, 7200156 | It runs into the limit on events. As far as its trace was read, it goes on, but each listing of held edits takes 10 s and thousands of reads at the story's tiny sizes |
+| `promisesHoldWhereFeedsMeet`, 7100216 | Three uploads have no answer after 60 s. Meanwhile two purges each write over 8,000 files in `Purged.advance`, round after round. Whether the uploads wait for those purges' share of the builder was not shown |
+
+[The leads](leads.md) have a page of their own.

@@ -96,6 +96,7 @@ class AdmissionTest {
             throws IOException {
         assertThat(Standing.open(fresh)).isEqualTo(Standing.NEW);
         Files.createFile(earlier.resolve("format-1"));
+        Files.createFile(Files.createDirectory(earlier.resolve("large")).resolve("base.1"));
         Files.createFile(fresh.resolve("format-1"));
 
         assertThat(Standing.open(earlier)).isEqualTo(Standing.INHERITED);

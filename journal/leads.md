@@ -1,0 +1,178 @@
+# What became of each lead
+
+These are the leads of the testers of 0.3.0-preview and of its fixes, and the remainders in the project's own records. Models judged each, so the ends are model-labelled.
+LEADS and RECORDED are the first two of those lists, and a REPORT is a later tester's. Files named here are in [bugs/](bugs). A row that says "read" was not run.
+
+| Lead | End | What was tried |
+|---|---|---|
+| testing-after-the-preview: a log with flipped bits vanished | fixed | Ran. saved-record-taken-for-torn.md |
+| testing-after-the-preview: `clean` as a trouble after a reboot | within the promises (invariant 13) | Read only. Rounds fail during the outage, and the trouble ends with the next round, at most 30 s later |
+| LEADS members: a join that can't commit voids a pledge | open | Ran three members in one process. An earlier fix had narrowed it to the first 0.9 s of a stall. join-that-cannot-commit.md |
+| LEADS members: pointer nodes that never ran | fixed | Earlier, 152d24b1. I ran RemovalsTest |
+| LEADS members: a spare with a dead disk | fixed | Earlier, fd9f0025, by the earlier fixer's reading. Not run |
+| LEADS members: a store node with a dead disk | fixed | Earlier. dead-disk-under-a-live-process.md. Not run again |
+| LEADS members: `safe_to_stop` beside a hung follower | fixed | Earlier, but for the first 0.9 s. Not run again |
+| LEADS members: a former voter with an old list | fixed | Earlier. former-voter-held-up-a-comeback.md. Not run again |
+| LEADS members, and suspects 4: a replaced store node gives purged rows back | open | Ran on real processes: the peers got them, and all were erased 15 s later. returning-store-brings-purged-rows.md |
+| LEADS members: two machines with one store folder | fixed | Earlier. twin-store-folders.md. I ran its cluster test |
+| LEADS contracts: ProofFolder and RemoveIPC | fixed | Earlier, fd9f0025, for pointer and store nodes. Read only. A serving node's note comes back only at its next start |
+| RECORDED three-old-stores | fixed | Ran. Its remainder is open: three-stores-lose-their-last-second.md |
+| RECORDED three-empty-stores | fixed | Ran, from 0.1.0 and 0.2.0-preview. three-empty-stores.md |
+| RECORDED folder-tags | within the promises (G6) | Read only. The silent node heals as a lost disk. The former folder passes only after `cluster force` has given the later swaps up |
+| RECORDED force-without-an-end | within the promises (G6) | Read only. The consent is documented to last an hour |
+| RECORDED force-outlives-its-cause | within the promises (G6) | Read only. Each try to join deletes the mark again. A disk that takes no change can't note its end, and it lapses within the hour |
+| RECORDED three-voters-shrink-to-two | within the promises (M6, G3) | Read only. A loss takes a forced start from an old disk |
+| RECORDED second-group-writes-for-5-s | fixed | Ran the store on SeaweedFS, with no cluster. second-group-writes-for-5-s.md. The lone machine with an old disk stays open, as every-disk-rolled-back |
+| RECORDED damaged-form-shields-later-ones | fixed | Ran in the simulation. Its journal file |
+| RECORDED damaged-pack-holds-up-erasures | open | Narrowed; ran. Its journal file, and r1-vback-3.md |
+| RECORDED damaged-old-form-comes-back | open | Read only. What is left of it is damaged-pack-holds-up-erasures |
+| RECORDED passing-read-error-called-a-loss | within the promises (server/README.md: damage after 60 rereads) | Read only |
+| RECORDED bad-sector-under-a-partial-write | open | Ran as a unit test. Its journal file |
+| RECORDED purge-leaves-keys-and-fingerprints | within the promises (O25's listed exceptions) | Read only |
+| RECORDED erasure-misses-its-hour | within the promises (O25's listed exceptions) | Read only |
+| RECORDED cold-start-waits-for-a-dead-voter | within the promises (G3, invariant 8) | Read only |
+| RECORDED full-store-refuses-its-cure | within the promises (server/README.md: a purge needs room for what it keeps) | Read only |
+| RECORDED dropped-table-vouched | within the promises (server/README.md: an unmarked store must hold the map's tables) | Read only. It is a refusal in a cluster with no table |
+| RECORDED ratis-transport-and-reflection | not tried | Read RatisTimers only. No loaded upgrade was run |
+| RECORDED proof-beyond-its-model | fixed | Both lines now have tests, each seen to fail with its line deleted. The Spin model is unchanged |
+| RECORDED starved-pointer-nodes | open | Ran and traced. Its journal file |
+| RECORDED cleaner-lists-the-whole-store | open | No fix tried. Its journal file |
+| RECORDED full-store-addition-test | fixed | Ran. It now also meets a full node that keeps its proof |
+| RECORDED erased-bytes-test | fixed | Ran. The sleep that fitted the cleaner's phase is gone. The other case stays: an erasure that ended beside spared files was a bug |
+| core-REPORT leads 1 to 9 | not tried | None is in my code |
+| LEADS feeds: past 1,000 rewritten files | fixed | many-merges-expire-versions.md. Run in the simulation |
+| LEADS feeds: `Rename.undoing` | fixed | Earlier; its test in `ColumnChangesTest` was run |
+| LEADS feeds: `ColumnRules.renamed` | fixed | The same |
+| LEADS feeds: `lastWithColumns` | fixed | upload-closed-after-added-columns.md. Simulation |
+| LEADS feeds: faults beside the load, dense retries, settling by time | not tried | Only the project's own tests were run |
+| LEADS rights: upload, drop and restore | fixed | Earlier, in room-outside-quotas.md; `HardQuotasTest` run. Trails and rewritten files stay open |
+| LEADS rights: an edit token's part | fixed | edit-token-passes-its-limits.md. Only read |
+| LEADS rights: an edit token's `on_clash=file` | within the promises | T2 doesn't list it. Only read |
+| LEADS rights: `as_edits` past `max_removed_percent` | fixed | edit-token-passes-its-limits.md. Only read |
+| LEADS rights: an edit token empties a table | fixed | The same. Only read |
+| LEADS rights: a tenant's totals | within the promises | They name no table. Only read |
+| LEADS rights: rights-4 at a committer or serving node | not tried | By reading, the committer's round is charged and bounded for widened entries |
+| LEADS rights: parts' records | fixed | Earlier, by `PartRecords`; records-and-copies-without-a-limit.md. Only read |
+| LEADS rights: 16 turns | fixed | edits-expire-late.md. Simulation |
+| LEADS rights: zstd memory of exports | not tried | The stream isn't charged, by reading, though each export's rows are. Whether that can end a node wasn't measured |
+| LEADS rights: `/v1/in-hand` isn't shed | not tried | True by reading; each call ends in 2 s. No flood was run |
+| LEADS upgrade: an accepted commit without an origin | fixed | replace-open-across-the-upgrade.md (`UploadLog.withOrigin`). Only read |
+| LEADS upgrade: a merge of 0.2.0 counts as a new file | within the promises | It was one in the release that saved it; the refusal is 409, and a restore works. Only read. The changelog could say so |
+| LEADS upgrade: first members after an interrupted change | not tried | The changelog asks to let changes end first |
+| LEADS upgrade: old row files on a small heap | not tried | |
+| LEADS record 3: a fold's trouble outlasts its cause | not real | It ends after the pause between tries. Simulation: `FoldsTest.troubleOfAFoldEndsOnceNoneIsDue` |
+| RECORDED commits-on-lost-files: a lost snapshot | fixed | commits-on-lost-files.md. Simulation |
+| RECORDED commits-on-lost-files: a bad block that nobody has met | within the promises | It takes the same block bad on every replica, which promise 1 (crashes) doesn't cover. Still real. Only read |
+| RECORDED removal-guard-by-sample | within the promises | docs/use/uploads.md states the error. Only read |
+| RECORDED clashes-are-estimated | within the promises | openapi.json and routes.md state it. Only read |
+| RECORDED second-save-misses-its-clash | not tried | Only a note that 0.2.0 wrote, which lacks the value that would tell; the edit stays. Only read |
+| RECORDED restore-unmarks-its-edits | not real | Simulation: `KeptVersionsTest.restoredEditsOfAPatchedRowStillHoldTheirColumn` |
+| RECORDED early-upload-brings-its-columns | fixed | Earlier: early-upload-respells-columns.md; its test was run |
+| RECORDED audit-lines-twice-or-never | within the promises | Both lines of a frozen builder are true; docs/run/security.md has the other, by RECORDED.md. Only read |
+| RECORDED retries-of-tenants | fixed | retries-of-tenants.md. Simulation. The other half is admins-retry-in-the-next-tenant † |
+| RECORDED retries-across-the-first-upgrade | within the promises | 0.1.0 stored no key; the changelog says to let uploads end first. Only read |
+| RECORDED upload-counts-allows-no-repeat | fixed | Earlier; the checker has no such excuse now. Only read |
+| ops-REPORT 3: old refusals get another refusal | not tried | Its part of 0.1.0 is the row above |
+| ops-REPORT 4: a merge of 0.2.0 that a replace overtook | within the promises | A base of 0.2.0 can't tell a replace from a restore, so it is refused. Only read |
+| core-REPORT 2: uploads wait at a builder that is cut off | not tried | |
+| core-REPORT 3: a purge's 409 for an abandoned attempt | fixed | purge-refused-for-a-dead-attempt.md; that case (added columns) only read |
+| core-REPORT 8: `RowHosts` may choose an unsound builder | fixed | patch-asks-an-unsound-builder.md. Simulation |
+| core-REPORT 9: an undo's advice | fixed | undo-advised-options-that-it-lacks.md. Simulation |
+| NOTICES 10:36: TwinsTest seed 7200156 | not real at real sizes; **still a rare flake of fresh seeds** | Run with a print. With the twin's `runFileBytes` of 400, a round splits its output by 100 bytes, and each empty partition takes 40. So each round grows the runs by 40% or more: one had 3 rows in 1,024 files. At 32 MB that can't start. Not mended; `Round.partitionBits` could be capped by the number of entries |
+| copies 1: a slice measured hot and copied cold | fixed | Earlier, with copies-2. Only read |
+| copies 2: `withoutMap` has no floor | fixed | forwarded-lookups-went-back.md. Run on real processes |
+| copies 3, suspects 2: two bases share cached rows | not tried | Read `CachedRows.fileOf` and `partsOf`, and saw no way to make such a pair. The purge of an earlier release's table was not run |
+| copies 4: a cursor overrides `version` | fixed | cursor-overrides-version.md. Simulation |
+| copies 5: `HEAD` of an expired export | not real | Only read: `history.at` runs before `wants` |
+| record 2, and "`unavailable` just after load began" | not tried | The likely cause was run and measured: first use of code and links (first-lookup-paid-for-connecting.md). The Java client's part is fixed. Those sightings had raw clients, and were not repeated; a node's first lookups still load code, 0.3 to 0.8 s on busy cores |
+| record 4: heavy lookups wait 10 s | fixed | heavy-lookup-waits-for-frozen-holders.md. Simulation |
+| record 5: cached rows with shards that move | not real | One throwaway simulation, not kept: 450 lookups of cold shards through three replaces and a drain, with 44,000 cache hits, all of the right file. No real processes |
+| suspects 1: 404 after a drop and remake | within the promises | R4 and R7, by the tester's own figures. Only read |
+| suspects 5: dormant copies, the shelf, restarts in an outage | fixed | Restarts went back: forwarded-lookups-went-back.md. Then four `restart_in_outage` faults of the checker held. No real run had dormant copies |
+| contracts: FreeMemory | fixed | memory-high-ignored.md. Unit test |
+| contracts: MappedFile | fixed | released-file-mapped-by-name.md. Unit test |
+| testing-after-the-preview, and core-REPORT 7: 507 with one serving disk full | fixed | upload-refused-while-room-is-silent.md. Simulation |
+| testing-after-the-preview: hung serving disks give `down` | within the promises | Only read. It is so, with the true reason that no serving node is ready (A12). Beside it, copy-stays-on-a-hung-disk.md and r2-core-3.md are fixed |
+| core-REPORT 1: three serving nodes never replace a dead one's copies | within the promises | docs/run/changes.md: "if three others are left". Only read |
+| what-each-job-holds | not tried | Read its file only |
+| shared-host-misses-scarce-memory | not tried | Read: `scarce` does count only this node's files. Held memory follows the host's free memory, so I expect only slower reads |
+| cold-table-held-up-a-shared-client | open | Its journal file. Shown against a fake copy; KnownBug in `SlowTableTest`. No fix tried |
+| compiler-crash | not tried | No way to replay it is known |
+| closing-that-never-ends | not tried | Read its file only; the wait is bounded |
+| cut-off-node-refuses | within the promises | R22, and docs/run/shards.md. Only read |
+| new-serving-node-gives-503 | not tried | It fits the first use of code under eightfold overload |
+| gaps-in-a-nodes-bounds | within the promises | Its first half: engine/README.md, "Such a node gets no further copy". Only read. The 503s of 120 files were not tried |
+| hedging-collapse | not tried | Read: a link that is silent for 200 ms with one late call fails all its calls (`CallingLink.check`), which may be the cause |
+| misses-counted-as-rows | fixed | By 4d7e65da; its file was out of date, and is corrected. Ran `batchThatIsForwardedFetchesLongColumnNamesOnce` |
+| fixes-without-a-test | not tried | No test was written for the three races |
+| stranded-nodes-test | open | As restart-in-an-outage. Read both cases: an answer there can't be told from a wrong one |
+| connect: download before the base | fixed | Earlier, sync-read-before-base. Ran its tests |
+| connect: one object replaced during its download | fixed | Earlier. Added and ran `objectThatIsReplacedOnItsWayIsReadAgain` |
+| connect: a part of 0 bytes | fixed | Earlier. Added and ran `partThatIsCutToNothingBesideItsMarkerIsNotLeftOut`. One that is older than a new marker is a sound empty part |
+| connect: signed URL; changed options | fixed; within the promises | Ran the test of sync-resends-the-same-bytes. docs/use/sync.md says that other options make no version |
+| connect: a person's `--source` | fixed | Ran. sync-tag-replaced-by-a-person |
+| connect: local refusals kept for an hour | fixed | Earlier. Only read: both codes are in `PASSING_REFUSALS`. No test |
+| connect, contracts: a spool across pid namespaces | fixed | spool-shared-by-containers. Unit test only |
+| connect: headers after a redirect; one feed ends all | fixed | Earlier, sync-redirects. Ran `secretsGoOnlyToTheOriginThatTheSourceNames`; only read the catch in `Feed.pass` |
+| connect: a page that is made for each request | open | Ran. sync-never-loads-a-busy-file |
+| connect: a folder isn't listed again | fixed | Ran. r1-vsync-3 |
+| connect: `--part-size` in the record | fixed | Earlier. Ran `anotherSizeOfPartsMakesNoNewUpload` |
+| connect: CutFile's second `open` | not real | Only read. A 401, 403 or changed file after an attempt that may have landed is thrown as unknown, which `send` doesn't catch as a refusal |
+| connect: both examples | fixed | Earlier, examples-lose-events, by the last fixer's notes. Not rerun |
+| connect: the four gaps in the docs | fixed | Earlier. Read sync.md and uploads.md: all are there |
+| contracts: a marker that was never loaded | open | Ran. sync-trusts-the-marker-of-a-half-deleted-export; narrowed, and the rest can't be told |
+| public: `Content-Encoding` over a `.gz` | not tried | Sync now sends `Accept-Encoding: identity`. No test, and no server that ignores it was tried |
+| public: a `latest` link | fixed | Ran. Also sync-redirect-to-another-query. |
+| public: a Delta folder | fixed | Ran. For `upload` too: upload-of-a-delta-folder |
+| RECORDED cut-export-looks-whole | within the promises | Only read. O41 covers the shipped configurations, and docs/run/proxies.md demands of others that they pass on an abort. It is real behind one that doesn't. The client could ask for zstd, whose frame shows a cut; not built |
+| RECORDED too-small-reads-as-unknown | within the promises | Only read. The 507 is left only for the retry of a settled key at a smaller node, and errors.md says to ask a larger one |
+| RECORDED one-of-ten-uploads-failed | fixed | The mend has had a test since 14eae789, `CrewTest.partMovesOnlyOnceWhenEveryBuilderHasTurnedSlow`. Ran it |
+| RECORDED retry-matrix-cut-pipe | fixed | Earlier. Only read: the matrix demands the cut pipe's base again. `max_removed_percent` is still not in it |
+| journal: merge mode overwrites merges during the watch | within the promises | Only read. docs/promises.md: "For one key, the later merge wins". The unreleased sentence of sync.md said too much, and is corrected |
+| journal: a dropped table is remade from an undone file | within the promises | Only read. U45 and Y1: no table has no tag, and sync makes missing tables. sync.md now says so |
+| journal: a header's secret in the output | fixed | Earlier. Ran `secretsGoOnlyToTheOriginThatTheSourceNames` |
+| journal: a stream's retry called refused | fixed | streams-retry-called-refused. Ran on a fake node |
+| journal: `Csv.of(stream)` on a resumed merge | fixed | Ran. stream-refused-on-a-resumed-upload |
+| journal: `close()` on Java 17 | fixed | close-leaves-an-export-running. Unit test, on Java 25 only |
+| journal: `(3 rows)` at a part's end | fixed | part-that-ends-like-a-report. Unit test |
+| journal: an earlier client's `where` | within the promises | Only read. It takes columns `name` and `name:en`, where 96c6bcdd refused the request, so no working program changes. The longest name is the documented reading |
+| client-REPORT: 0.2.0's upload rerun by this build | within the promises | Only read. The changelog says to finish those before the upgrade |
+| client-REPORT: failed lookups beside a frozen node | not tried | |
+| client-REPORT: a file between a save and its Undo | open | Ran. r2-client-5; the page now asks |
+| client-REPORT: the old sync beside the new | not tried | Seen by the tester, and plain in the old code. Only an upgrade step covers it; see r2-client-6 |
+| client-REPORT: JSON Lines isn't asked about; no second-round question without a preview | within the promises | Only read. No export is JSON Lines, and uploads.md says that a cell as exported is untouched. web.md said too much, and is corrected |
+| client-REPORT: a redirect's query | fixed | Ran. sync-redirect-to-another-query |
+| LEADS `recover` 1, a skipped step | fixed | `BackupFolderTest` fails without the fix |
+| LEADS `recover` 2, a quiet cluster's time | fixed | A step is now written when the time moves. `ContentsTest`; not run on real processes |
+| LEADS `recover` 3, and Copier and BucketVault in `contracts` | fixed | `BackupTargetTest`, on SeaweedFS |
+| LEADS `recover` 4 | fixed | damaged-table-keeps-purged-rows-in-a-backup |
+| LEADS `recover` 5, a purge in an outage | fixed | `Contents.mayHavePurgedSince` assumes one where it can't know. `ContentsTest`; not run on real processes |
+| LEADS `recover` 6, orphaned steps | fixed | `BackupFolderTest` fails without the fix |
+| LEADS `recover` 7, a follower's lock | within the promises | Run, in `FollowingBackupTest`. The manual gives a follower a folder to itself |
+| LEADS `recover` 8, a rotation | not real | A tester ran it, and the follower went on |
+| A follower's clock jumps | fixed | follower-clock-deletes-points |
+| A rerun of `recover` ignores `--set` | fixed | r1-vback-5 |
+| LEADS `public`, nested ranges that share a prefix | within the promises | Read. They get `duplicate_key`, and the manual gives the cure |
+| LEADS `public`, `range_prefix` on counts | within the promises | Read. The column is taken for what its user said |
+| LEADS `public`, a `timestamp` rule on Parquet | within the promises | Read. X3 wants RFC 3339, which `+00` isn't. The manual now says so |
+| RECORDED own-zstd-and-gzip-decoders | not real | `ManyCoresTest` reaches the decoder on real processes, and `ZstdStreamTest` compares it with the library on sound and damaged data |
+| RECORDED zstd-bomb-bound, csv-layouts-test | fixed | Read. Both have their first bounds and inputs: see [changed-tests.md](changed-tests.md) |
+| A full backup target is never tidied | fixed | full-target-never-tidied.md. Run on real processes |
+| ops-REPORT 1, a follower exits | fixed | follower-exits-after-its-first-point.md |
+| ops-REPORT 2 and 5 to 7: a lost fork's steps, a long stop, no room for a recovery's note, two targets with one age, the old release's points | not tried | |
+| A bucket that refuses every put can't be tidied. A store node that is cut off from the pointer service counts for `safe_to_stop` | not tried | A tester read the first, and saw the second while writes went on |
+| RECORDED play-until-met, changed-with-the-product, unreviewed-test-changes, bug-scripts-unsure, expected-failures-turned-round | not tried | The last has its expected failures again, but nobody has checked that list for gaps |
+| RECORDED flaky-tests, two-seeds-under-purges | open | [Two of the fresh seeds](testing-after-the-preview.md#fresh-seeds) failed |
+| A small upload beside 4,500 long polls | not tried | |
+| RECORDED wrong-answers-whose-text-was-lost | not real on today's code; the old cause stays unproved | Ran. Three overloaded runs on four cores, two with the freezes that once made replies go back: 0 wrong of 53.9M checked (4.8M unchecked in the first two, none in the third). journal/suspected-wrong-answers.md has this and all below |
+| RECORDED starved-replace-ended-wrong | not real on today's code; harness fixed | Ran. A starved replace of 10M rows and a kill of all nodes: 0 wrong of 18.7M. The harness had called refusals WRONG |
+| RECORDED ten-times-run-failed | not real (likely cause) | Ran. A run ended alike, since its backlog outlasted the benchmark's three minutes. The old reason can't be recovered |
+| RECORDED wrong-put-down-to-the-harness | not real | Ran the settled-edit case (midnight, 0 wrong of 9.9M). Only read the node left down. The early sender was not tried |
+| RECORDED lookup-that-did-not-fit | fixed (harness) | Ran. A cut-off overloaded run gave 17 such lookups; all 19 differing rows were those of edits still open. journal/bugs/findings-that-were-lost.md |
+| RECORDED check-hosts-failed-twice | not real (likely cause) | Ran. All 17 kinds passed on eight cores, with the serial collector and C1. By default its 15 nodes take ZGC and C2; 13 such nodes needed 181 s to start on four cores. Not rerun starved |
+| RECORDED pointer-heap-grows | not real | Ran. Histograms for 67 minutes with a heap of 256 MB: level at 55 to 64 MB live from minute 24. The default heap's higher bounds were not reached |
+| RECORDED soak-degrades | not real, as far as this machine shows | Ran the hour with its checks: 0 wrong of 92.6M. The hot p99 follows a bare echo (rank correlation 0.94). A drift of 10% can't be excluded. Untraced: the serving heap rose 10 MB, and held tables fell 22 |
+| RECORDED edits-stall-untraced | within the promises (stalls are targets, which the checker doesn't judge); partly not tried | Ran: the 49 of 60 s come from the checker's clients entering through the slow node itself. The 10.5 s is a time without a majority. The 1.6 to 2.2 s on separate machines were not tried |
+| RECORDED restart-stalls-untraced | not tried | Neither 500,000 tables nor the lookups' stall was repeated |
+| RECORDED never-checked | partly tried; no bug found | Ran scaled-down parts of check-all (see the journal's table). stop_under_fault, backup_killed, backup_under_wrong_clock and kill_in_fold all met their aim and passed. Not tried: check-all whole, its parts faults, stores, s3 and s3-outages, Amazon's S3, 24 hours of history, the largest uploads, Docker, Grafana, compressed segments |
+| RECORDED ci-runs-other-jvm-options | not real as a bug; the gap in CI stays | Read: bin/test gives the quick options to most of cli and to bench. Ran the soak and the combined checker runs on ZGC and C2, with no finding. The narrow table for forwarded lookups was not tried |
