@@ -38,6 +38,7 @@ import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class MergeBuilder {
     private final CopiedFile copies;
     private FileChanges changes = FileChanges.NONE;
     private long namedErased;
+
+    /** While an earlier release's upload can be undone, and the version before it isn't kept yet, any key may have had edits. */
+    private boolean logsAll;
 
     /** Only for a dry run: the previous file's rows of the keys that it names. */
     private final List<Run> namedBefore = new ArrayList<>();
@@ -130,6 +134,8 @@ public final class MergeBuilder {
                 + (upload.plan().commits() ? 0 : node.sizes().runFileBytes());
         RunWriter traces = new RunWriter(node, () -> objects, table.hash(), runBits);
         List<Layer> keptEdits = unlessLost(this::keptEdits, List.of());
+        Tenure unlisted = new History(node).recordedTenure(table);
+        logsAll = unlisted != null && !unlisted.created();
         Terms terms = upload.after(table).terms(node.clock().read());
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
         Tasks.forEach(
@@ -178,7 +184,7 @@ public final class MergeBuilder {
                 Key key = rows.keys().get(index);
                 out.add(
                         key,
-                        kept.has(index)
+                        logsAll || kept.has(index)
                                 ? Trace.ofMerge(
                                         terms,
                                         valueOf(key, rows.cells().get(index)).cellsOver(null),

@@ -1,0 +1,28 @@
+# An undo didn't replay a merge from just after the upgrade from 0.2.0
+
+Names: r2-vlast-3
+State: fixed
+
+## Who found it
+
+A tester of the fix of [old-upload-not-undoable](old-upload-not-undoable.md). Tester and fixer are models.
+
+## How it showed
+
+A wrong upload ended an edit on 0.2.0. Just after the upgrade, a merge with `on_clash=file` brought a new value. The undo of that upload brought the edit back over it.
+
+## Cause
+
+A merge looks for ended edits in the kept version, which such a table gets only in the cleaner's first round.
+
+## Fix
+
+Until then a merge logs all of its rows.
+
+## Cost
+
+Those merges store their rows twice, for as long as the undo lasts.
+
+## Test
+
+Only the tester's script, on real processes. The project has no test of it, since that needs such a table from 0.2.0 and a race with the cleaner.
