@@ -301,8 +301,8 @@ public final class LocalCluster implements AutoCloseable {
         List<Path> folders = nodes.stream()
                 .map(node -> node.folder().toAbsolutePath().normalize())
                 .toList();
-        try (DirectoryStream<Path> all =
-                Files.newDirectoryStream(Path.of("/dev/shm/almanac-" + Files.getAttribute(folder, "unix:uid")))) {
+        Path memory = Path.of("/dev/shm/almanac-" + Files.getAttribute(folder, "unix:uid"));
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(memory, Files::isDirectory)) {
             for (Path proofs : all) {
                 try {
                     if (folders.contains(Files.readSymbolicLink(proofs.resolve("folder")))) {
