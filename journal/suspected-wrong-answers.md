@@ -22,6 +22,7 @@ A commit names the product's code. The harness was that of the next section, as 
 | The checker reported changes that it had never read, and reads that showed a write without an outcome, like any broken promise | They are `UNCHECKED` and `DOUBTFUL`, and still fail the run | `VerifierTest` |
 | A fault that missed its aim, or needed a missing library, was dropped or changed without a word | The report lists it as `missed`, which fails `check-all` | None |
 | `kill_in_fold` waited for a fold, but by the code the workload's uploads put folds off, or store the file whole | It holds those back, causes a fold, and mostly kills the builder that folds | The runs below |
+| To imitate a reboot, the checker took every entry beside the nodes' notes in `/dev/shm` for a folder, and crashed on a list of classes | It passes over files | The run below |
 | `check-all` left out twelve kinds of fault | It has three more parts | It has still not run whole |
 
 ## The benchmarks under overload
@@ -79,7 +80,15 @@ All ran with `--seed 1` and capped heaps, and **no promise was broken**. Thirtee
 | Folds | fb9a8137 | `kill_in_fold`, with `--only-nightly`. The kills came 0.7 and 1.6 s late, on other nodes, so the aim was mended again | 4 | 2 | 2,129 |
 | Folds | e5d7087c | The same. Each kill met the builder 0.1 to 0.2 s into its fold, and another then began it anew | 4 | 3 | 3,038 |
 | Hosts | e5d7087c | `bin/check-hosts` with all 17 kinds, on eight cores, with the serial collector and no optimizing compiler | 6 | 17 | 7,238 |
-MORE
+| Zones | edfffc39 | `lose_zone`, with `--layout zones`, whose nine nodes took those quick options too | 8 | 2 | 7,649 |
+| Healing | edfffc39 | `lose_pointer`, on the 13 nodes of the default layout, with the quick options | 8 | 7 | 17,045 |
+| Double faults | edfffc39 | `restart_in_outage,pointer_alone,heavy_tenant,kill_most,pointers_frozen,beside_lost` | 8 | 9 | 8,126 |
+| Streams and ends of uploads | edfffc39 | `fault_in_index,stream_damage_builder,stream_kill_store,stream_new_copy,fault_in_rebase`, with `--only-nightly`. Each met an upload | 4 | 8 | 5,056 |
+| Stops | edfffc39 | `damage_pointer`. The checker crashed in the first try, and was mended | 8 | 4 | 2,985 |
+
+The table names the kinds that were made before each run's time was up. The parts for single faults, changes of the stores and S3 were not run. Nor were `lose_store`, `replace_pointer_under_faults`, `pointers_formatted`, `pointers_rolled_back`,
+the rolling restarts, and the other faults of streams and backups.
+
 Three things were seen beside the verdicts.
 
 - In the run over TLS, 110 lookups without a token got 503 because no copy answered. Each had waited 2 s or more on starved cores.
@@ -120,6 +129,7 @@ The feed's ring was full after about 20 minutes, and the log was cut every 9 to 
 **Edits beside a slow committer.** The checker calls a second slow if 1% of its edits take 100 ms, and sends each edit through a random node, the slow one too. So two faults of 25 s give the 49 slow seconds that were seen.
 In the last fault of the run above, edits that entered through the slow node took 300 ms at the median, and 72 of 105 were slow. Through the others they took 13 ms, as before the fault, and 11 of 201 were slow.
 
-**The 10.5 s after a lost zone and a restart** are a time without a majority: one of three voters is lost, and another is starting. It was not timed again. The waits of 1.6 to 2.2 s were on separate machines, and were not repeated.
+**The 10.5 s after a lost zone and a restart** are a time without a majority: one of three voters is lost, and another is starting. Here the same fault cost 12.4 s, and the restart took 11.6 of them. In healing on 13 starved nodes edits stopped for 66 s: one of the two remaining voters was killed before the spare had joined, and took 56 s to resume.
+The waits of 1.6 to 2.2 s were on separate machines, and were not repeated.
 
 **The start of 155 s** with 500,000 tables, and lookups that stall after a start, were not repeated. The start of 181 s above shows only that starved cores can do as much.
