@@ -141,7 +141,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The seeded simulation](simulation.md)
 - [Twins](twins.md)
 - [Bugs that the simulation and its tests found](bugs.md), and [an independent check before 0.3.0](checks-before-0-3-0.md)
-- [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md)
+- [Independent testing of 0.3.0-preview, and of its fixes](testing-after-the-preview.md), and [what became of each lead](leads.md)
 - [Runs that had called answers wrong, repeated](suspected-wrong-answers.md)
 - [The black-box checker](checker.md)
 - [One reference model for the rule for earlier edits](reference-model.md)

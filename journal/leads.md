@@ -164,6 +164,9 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED play-until-met, changed-with-the-product, unreviewed-test-changes, bug-scripts-unsure, expected-failures-turned-round | not tried | The last has its expected failures again, but nobody has checked that list for gaps |
 | RECORDED flaky-tests, two-seeds-under-purges | open | [Two of the fresh seeds](testing-after-the-preview.md#fresh-seeds) failed |
 | A small upload beside 4,500 long polls | not tried | |
+| `up` after a killed `recover` starts with the old secret and CA | not tried | A tester saw it once |
+| A follower deletes an unreadable rescue of another cluster or a later release. A `cluster restart` that ends two removals can enter the first again as a seed | not tried | A tester read both |
+| A cursor of the list of tables is taken with `dropped=true`. Pages reach 9.6 MiB. An `AUTH` without arguments keeps the token | not tried | A tester saw each, against the letter of R14 and R12 |
 | RECORDED wrong-answers-whose-text-was-lost | not real on today's code; the old cause stays unproved | Ran. Three overloaded runs on four cores, two with the freezes that once made replies go back: 0 wrong of 53.9M checked (4.8M unchecked in the first two, none in the third). journal/suspected-wrong-answers.md has this and all below |
 | RECORDED starved-replace-ended-wrong | not real on today's code; harness fixed | Ran. A starved replace of 10M rows and a kill of all nodes: 0 wrong of 18.7M. The harness had called refusals WRONG |
 | RECORDED ten-times-run-failed | not real (likely cause) | Ran. A run ended alike, since its backlog outlasted the benchmark's three minutes. The old reason can't be recovered |
@@ -172,7 +175,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED check-hosts-failed-twice | not real (likely cause) | Ran. All 17 kinds passed on eight cores, with the serial collector and C1. By default its 15 nodes take ZGC and C2; 13 such nodes needed 181 s to start on four cores. Not rerun starved |
 | RECORDED pointer-heap-grows | not real | Ran. Histograms for 67 minutes with a heap of 256 MB: level at 55 to 64 MB live from minute 24. The default heap's higher bounds were not reached |
 | RECORDED soak-degrades | not real, as far as this machine shows | Ran the hour with its checks: 0 wrong of 92.6M. The hot p99 follows a bare echo (rank correlation 0.94). A drift of 10% can't be excluded. Untraced: the serving heap rose 10 MB, and held tables fell 22 |
-| RECORDED edits-stall-untraced | within the promises (stalls are targets, which the checker doesn't judge); partly not tried | Ran: the 49 of 60 s come from the checker's clients entering through the slow node itself. The 10.5 s is a time without a majority. The 1.6 to 2.2 s on separate machines were not tried |
+| RECORDED edits-stall-untraced | within the promises (stalls are targets, which the checker doesn't judge); partly not tried | Ran: the 49 of 60 s come from the checker's clients entering through the slow node itself. The 10.5 s is a time without a majority (12.4 s here, of which the restart took 11.6). The 1.6 to 2.2 s on separate machines were not tried |
 | RECORDED restart-stalls-untraced | not tried | Neither 500,000 tables nor the lookups' stall was repeated |
-| RECORDED never-checked | partly tried; no bug found | Ran scaled-down parts of check-all (see the journal's table). stop_under_fault, backup_killed, backup_under_wrong_clock and kill_in_fold all met their aim and passed. Not tried: check-all whole, its parts faults, stores, s3 and s3-outages, Amazon's S3, 24 hours of history, the largest uploads, Docker, Grafana, compressed segments |
+| RECORDED never-checked | partly tried; no bug found | Ran scaled-down parts of check-all (see the journal's table). stop_under_fault, backup_killed, backup_under_wrong_clock and kill_in_fold all met their aim and passed. Not tried: check-all whole, its parts faults, stores, s3 and s3-outages, lose_store, replace_pointer_under_faults, pointers_formatted, pointers_rolled_back, rolling restarts, the other five backup kinds, four stream kinds, Amazon's S3, 24 hours of history, the largest uploads, Docker, Grafana, compressed segments |
 | RECORDED ci-runs-other-jvm-options | not real as a bug; the gap in CI stays | Read: bin/test gives the quick options to most of cli and to bench. Ran the soak and the combined checker runs on ZGC and C2, with no finding. The narrow table for forwarded lookups was not tried |

@@ -37,8 +37,8 @@ Its finds have names that begin with `r2-`. The machine was shared, and its load
 | Fixes of backups, the status and ranges | 63ea4e99 | 5, four of them new. One deleted backups | 101 variants of a file of ranges |
 | Fixes of the store and lookups | f9b45f0e | 2, both new | 14 rounds of kills and power cuts, and 15 outages in which no node went back |
 | Fixes of undos and sync | f9b45f0e | 4, one of them new | 91 of 92 random tables equalled their twins that never got the undone file |
-| Mends of the server | edfffc39 and later | 3, one of them new | |
-| Mends of the engine and sync | edfffc39 and later | 3, one of them new | |
+| Mends of the server | edfffc39 and later | 3, one of them new | Killed recoveries with TLS, and the scripts of the earlier finds in backups |
+| Mends of the engine and sync | edfffc39 and later | 4, three of them new | 47 undos beside merges with options equalled their twins |
 
 The testers judged the changed tests to be as strict, with these exceptions:
 
@@ -52,7 +52,7 @@ Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, n
 
 | Test and seed | What happens |
 |---|---|
-| `TwinsTest`, 7200156 | It runs into the limit on events. As far as its trace was read, it goes on, but each listing of held edits takes 10 s and thousands of reads at the story's tiny sizes |
+| `TwinsTest`, 7200156 | It runs into the limit on events. As far as its trace was read, it goes on, but each listing of held edits takes 10 s. Run files of 400 bytes multiply empty partitions, which real sizes can't |
 | `promisesHoldWhereFeedsMeet`, 7100216 | Three uploads have no answer after 60 s. Meanwhile two purges each write over 8,000 files in `Purged.advance`, round after round. Whether the uploads wait for those purges' share of the builder was not shown |
 
 [The leads](leads.md) have a page of their own.

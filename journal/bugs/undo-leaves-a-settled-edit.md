@@ -1,7 +1,7 @@
 # An undo left an edit settled that only the wrong file had agreed with
 
 Names: undo-leaves-a-settled-edit, r1-vcol-2, r2-vengine-1
-State: fixed
+State: open for merges of earlier releases, and past 1 MiB of merges of one row. The rest is fixed
 
 ## Who found it
 
