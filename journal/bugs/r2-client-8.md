@@ -17,11 +17,11 @@ The refused listing's marker counted as used, and the README as one of the expor
 
 ## Fix
 
-Only the marker of what was sent counts as used. Where most files have a table's ending, the others aren't counted as parts. If parts have gone, the message says so, and names the cure.
+Only the marker of what was sent counts as used. A README isn't counted as a part. A wider rule brought r2-vlast-1. If parts have gone, the message says so, and names the cure.
 
 ## Cost
 
-A prefix from which a file with a table's ending is deleted still waits until `_SUCCESS` is written again. It is the very listing of an export whose deletion has begun.
+A prefix from which any other file is deleted still waits until `_SUCCESS` is written again. It is the very listing of an export whose deletion has begun.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Sync took two files for one if a redirect told them apart only by its query
 
-Names: sync-redirect-to-another-query
+Names: sync-redirect-to-another-query, r2-vlast-2
 State: fixed
 
 ## Who found it

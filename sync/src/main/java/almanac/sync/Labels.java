@@ -8,8 +8,4 @@ import java.nio.file.Path;
 public interface Labels {
     /** @param name the one that it has at its source */
     Csv of(Path file, String name) throws IOException;
-
-    static boolean tellsFormat(String name) {
-        return name.matches("(?is).*\\.(csv|tsv|jsonl?|ndjson|parquet)(\\.\\w+)?");
-    }
 }

@@ -107,12 +107,11 @@ record Listing(String prefix, List<S3Object> objects, Instant now) {
                 .min(Comparator.naturalOrder());
     }
 
-    /** A README among tables' files is none of the export's, so its deletion is no sign that the export is being deleted. */
+    /** A README is none of the export's files, so its deletion is no sign that the export is being deleted. */
     private int partCount() {
-        int all = parts().size();
-        int ofTables = (int)
-                parts().stream().filter(part -> Labels.tellsFormat(part.key())).count();
-        return 2 * ofTables >= all ? ofTables : all;
+        return (int) parts().stream()
+                .filter(part -> !nameOf(part.key()).matches("(?i)readme(\\.(txt|md|html))?"))
+                .count();
     }
 
     /** The least number in the parts' names, such as 0 for {@code part-00000.csv}. -1 unless each has one, and no two the same. */

@@ -21,6 +21,8 @@ final class WebOrigin implements Origin {
     /** Times, and the tags that servers make of them, count whole seconds. A younger file can change and keep both. */
     private static final Duration SETTLED = Duration.ofSeconds(2);
 
+    private static final String HAS_ENDING = "(?is).*\\.(csv|tsv|jsonl?|ndjson|parquet)(\\.\\w+)?";
+
     private record Download(String name, Path fetch) implements Piece {}
 
     private final Source source;
@@ -114,7 +116,7 @@ final class WebOrigin implements Origin {
     /** A redirect may lead from {@code latest} to a file's name, or from that to a digest. */
     private String nameAt(URI last) {
         String name = requireNonNullElse(last.getPath(), "");
-        return Labels.tellsFormat(name)
+        return name.matches(HAS_ENDING)
                 ? name
                 : requireNonNullElse(source.withoutUser().getPath(), "");
     }

@@ -199,6 +199,17 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    void exportOfMixedNamesIsNotLoadedOnceThoseWithoutAnEndingAreDeleted() {
+        replace("", fileOf(1)).ok();
+        String bare = tenantName + "/000000_0";
+        PARTS.forEach(part -> s3.put(part == 0 ? bare : key(part), HEADER + rowsOf(2, part)));
+        s3.put(marker(), "");
+        turn = () -> s3.delete(bare);
+        assertThat(List.of(pass(prefix(), ""), pass(prefix(), ""))).containsOnly(Result.WAITING);
+        assertHolds(1);
+    }
+
+    @Test
     void exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted() {
         replace("", fileOf(1)).ok();
         s3.put(tenantName + "/README.txt", "hello\n");
