@@ -62,3 +62,14 @@ so the machine was too busy for their figures to be trusted. No request failed o
 No answer was wrong or lost, of about 32.8 million checked in each run.
 
 Every run of both commits took over the target's limit of 8 s. The older commit did not repeat the 6.7 s of [docs/performance.md](../docs/performance.md#the-main-job) either, so these times don't compare with that figure.
+
+## 930cc359 beside 96c6bcdd
+
+A model ran the same job in the same way, on a host that was not contended: no run waited over 7 CPU s for it. No answer was wrong or lost, of about 32.8 million in each run.
+
+| Commit | Live, s | Guards missed |
+|---|---|---|
+| 96c6bcdd | 7.53, 7.13, 7.63 | In the first run, edits were visible after 231 and 223 ms at p99 |
+| 930cc359 | 6.86, 7.22, 7.48 | None |
+
+The ranges overlap, so this shows neither a cost nor a gain.
