@@ -1,11 +1,11 @@
-# Three empty store folders that 0.1.0 had opened take writes after the upgrade
+# Three empty store folders that 0.1.0 had opened took writes after the upgrade
 
 Names: r2-vlate-1
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester of the fixes, which is a model.
+An independent tester of the fixes, which is a model. Another model fixed it.
 
 ## How it showed
 
@@ -13,16 +13,20 @@ Three of four store machines booted without their volumes, and 0.1.0 ran there f
 
 ## Cause
 
-Any folder that an earlier release has opened counts as `INHERITED`.
+Any folder that an earlier release had opened counted as `INHERITED`.
 
 ## Fix
 
-None was tried. To demand an object would refuse the upgrade of a sound cluster with many store nodes and few objects, so the check needs the map's objects.
+A folder with neither an object nor a mark is now `UNUSED`. To call it empty at once would refuse a sound cluster with many store nodes and few objects. So the node first compares itself with its peers. If one has an object for it, the folder is empty, and otherwise it is inherited.
+
+If the earlier release ran for longer, it filled the stand-ins from the fourth node, and no folder shows that. So with more than three store nodes the first cold start also looks for every table's present files (`Inheritance`), and refuses if one is in no folder.
+
+Stand-ins that the earlier release has filled are still taken if no present file is missing, if there are only three store nodes, or if some store node's mark is of another era. That release had then already taken them as its own.
 
 ## Cost
 
-None.
+That first start reads two small files of each table and a byte of each other file, and needs every store node. A cluster of over three store nodes that had lost a file under 0.1.0 or 0.2.0-preview needs `cluster force --store` once.
 
 ## Test
 
-`AdmissionTest.folderThatAnEarlierReleaseOnlyOpenedIsNotInherited`, an expected failure.
+`AdmissionTest.folderThatAnEarlierReleaseOnlyOpenedIsNotInherited` and its rows with `n`, and `EmptyStoresTest.threeFoldersThatAnEarlierReleaseFilledFromTheFourthAreRefusedAtTheUpgrade`.

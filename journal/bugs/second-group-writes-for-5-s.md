@@ -1,7 +1,7 @@
 # A group that was cut off confirmed writes to a bucket beside its successor
 
 Names: second-group-writes-for-5-s
-State: fixed for writes to tables. The rest is [open](r2-vlate-2.md)
+State: fixed, and later for [tenants and tokens](r2-vlate-2.md) too
 
 ## Who found it
 

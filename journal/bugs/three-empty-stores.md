@@ -1,7 +1,7 @@
 # Three empty store nodes beside a marked one take writes
 
 Names: three-empty-stores, the second remainder of ops1-5
-State: fixed, but for [folders that an earlier release had opened](r2-vlate-1.md)
+State: fixed, and later for [folders that an earlier release had opened](r2-vlate-1.md) too
 
 ## Who found it
 

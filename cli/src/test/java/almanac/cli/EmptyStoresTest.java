@@ -277,14 +277,49 @@ class EmptyStoresTest {
         putBackAtOnce();
         for (NodeConfig store : threeStores()) {
             // As release 0.2.0-preview left them.
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(disk(store), "{folder-*,settled,healing}")) {
-                for (Path file : files) {
-                    Files.delete(file);
-                }
-            }
+            deleteFrom(disk(store), "{folder-*,settled,healing}");
         }
 
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+    }
+
+    /** Each table's pack has one chance in four of lying only on those three. */
+    @Test
+    void threeFoldersThatAnEarlierReleaseFilledFromTheFourthAreRefusedAtTheUpgrade() throws Exception {
+        Table prices = startFourWithATable();
+        ClusterConfig config = cluster.config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        for (int table = 0; table < 60; table++) {
+            admin.table("acme/t" + table).replace(Csv.of("sku,price\na,1\n"));
+        }
+        try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
+            for (NodeConfig store : config.with(Role.STORE)) {
+                // As release 0.2.0-preview left them.
+                cluster.kill(store.id());
+                deleteFrom(disk(store), "{folder-*,settled,healing,new}");
+                map.set(FolderTag.FAMILY, store.id(), null);
+            }
+        }
+        cluster.killAll();
+        for (NodeConfig store : threeStores()) {
+            takeDisk(store, store.id());
+            FrozenFormatsTest.copy(disk(config.with(Role.STORE).getLast()), disk(store));
+        }
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
+
+        cluster.killAll();
+        putBackAtOnce();
+        cluster.up();
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+    }
+
+    private static void deleteFrom(Path disk, String glob) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(disk, glob)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
     }
 
     @ParameterizedTest

@@ -48,7 +48,7 @@ public interface PointerStore {
      */
     record Changes(long revision, boolean complete, List<Change> changes) {}
 
-    /** Sends the swaps as one log entry. Each succeeds or fails alone, in order. The future never fails. */
+    /** Sends the swaps as one log entry. Each succeeds or fails alone, in order. The future fails only if none was sent. */
     CompletableFuture<List<SwapResult>> swap(List<Swap> swaps);
 
     /**

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record TenantKeys(List<Use> uses) {
     static final int REMEMBERED = 1000;
 
-    private static final Family<TenantKeys> FAMILY =
+    static final Family<TenantKeys> FAMILY =
             Family.of("tenant-keys/", TenantKeys.class).decodedForEachRead();
 
     enum Outcome {

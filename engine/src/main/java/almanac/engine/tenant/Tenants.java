@@ -4,6 +4,7 @@ import static almanac.engine.tenant.TenantKeys.Outcome.MADE;
 import static almanac.engine.tenant.TenantKeys.Outcome.NONE_TO_DELETE;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
@@ -17,11 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and marks tenants. Tasks only, unless a method says otherwise. */
 public final class Tenants {
+    private static final List<Family<?>> FAMILIES =
+            List.of(Tenant.FAMILY, TenantKeys.FAMILY, Token.FAMILY, TenantLimits.Overrides.FAMILY);
 
     private final Node node;
 
     public Tenants(Node node) {
         this.node = node;
+    }
+
+    /** Whether a key of the map is that of a tenant, or of its tokens or limits. Any thread. */
+    public static boolean isTheirs(String key) {
+        for (Family<?> family : FAMILIES) {
+            if (key.startsWith(family.prefix())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The retry of the request that made it changes nothing. One that finds the tenant saves nothing, not even its key. */

@@ -119,6 +119,7 @@ public final class Admission {
                         rolls -> {
                             rolls.forEach(Roll::requireRoomForAnEmptyNode);
                             if (rolls.stream().anyMatch(Roll::isPastFirstStart) && witness.point() == null) {
+                                change(Standing.UNUSED, Standing.HEALING);
                                 change(Standing.NEW, Standing.HEALING);
                             }
                         },
@@ -128,6 +129,7 @@ public final class Admission {
     /** Takes the folder a step further. Blocks, and is called again and again by one thread at a time. */
     void advance(Node node, StoreService service) {
         endLapsedForce();
+        judgeUnused(service);
         Point point = witness.point();
         if (point == null || !node.catalog().hasSynced()) {
             return;
@@ -163,6 +165,13 @@ public final class Admission {
         } else if (!isOwnFolder) {
             hasRun = false;
             enrol(point, node, service);
+        }
+    }
+
+    /** A store with many nodes and few objects leaves some folders unused. One for which a peer has an object is empty instead. */
+    private void judgeUnused(StoreService service) {
+        if (standing == Standing.UNUSED && (service.hasCaughtUp() || service.arrivals() > 0)) {
+            change(Standing.UNUSED, service.arrivals() > 0 ? Standing.NEW : Standing.INHERITED);
         }
     }
 
@@ -383,7 +392,8 @@ public final class Admission {
                 return;
             }
             List<NodeConfig> empty = lacking().stream()
-                    .filter(node -> answers.containsKey(node.id()))
+                    .filter(node -> answers.containsKey(node.id())
+                            && answers.get(node.id()).standing() != Standing.UNUSED)
                     .toList();
             if (isPastFirstStart() && mayHoldAllOfAnObject(empty)) {
                 throw new Refusal(

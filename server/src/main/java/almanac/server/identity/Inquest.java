@@ -8,6 +8,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.Point.Verdict;
+import almanac.server.store.ReplicatedObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,12 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
         weigh(Point.of(map), ofStore, all, forced);
         if (isUnmarked(ofStore)) {
             Adoption.check(map, store, ofStore);
+        }
+        if (marks instanceof StoreNodeMarks stores
+                && store.nodes() instanceof ReplicatedObjectStore folders
+                && Inheritance.isInDoubt(
+                        map, stores.cluster().get().listedStores().size(), all)) {
+            Inheritance.check(map, store, folders);
         }
         return new Findings(
                 all.stream().map(Testimony::seen).filter(Objects::nonNull).toList(),

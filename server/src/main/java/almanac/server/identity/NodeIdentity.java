@@ -237,16 +237,14 @@ public final class NodeIdentity implements AutoCloseable {
     /** Finds a second pointer group, or one that started while this node, with its evidence, was away. */
     private void compare() {
         Point seen = witness.point();
-        Point followed = map.followed();
         if (seen != null) {
             String verb = map.wentBack() ? Witnesses.DISPUTE : Witnesses.SHOW;
             for (NodeConfig node : pointerNodes()) {
                 var _ = inquest.witnesses().call(node, verb, seen);
             }
         }
-        if (followed != null && map.isFollowing()) {
-            // The store has the era's first revision already, so this costs it no write.
-            var _ = map.confirm(followed.at(followed.era().after() + 1));
+        if (map.followed() != null && map.isFollowing()) {
+            var _ = map.confirmEra();
         }
         save(true);
     }

@@ -12,6 +12,8 @@ import java.util.Locale;
 public enum Standing {
     /** Without a mark it is empty. With one, it has been there from the store's start. */
     NEW,
+    /** An earlier release has opened it, and left neither an object nor a mark. Its peers will show whether it should have objects. */
+    UNUSED,
     /** An earlier release has used it, and left it no standing. It has no file. */
     INHERITED,
     /** It joined a store that was in use, or came back to it, and may still lack objects. */
@@ -19,25 +21,33 @@ public enum Standing {
     /** It holds its share, and the store is past its first start. */
     SETTLED;
 
-    /** It must come before the store opens the folder, and notes one that has never been used as new. Blocks. */
+    /** It must come before the store opens the folder, and notes one that has never been used. Blocks. */
     static Standing open(Path folder) throws IOException {
-        for (Standing standing : List.of(SETTLED, HEALING, NEW)) {
+        for (Standing standing : List.of(SETTLED, HEALING, NEW, UNUSED)) {
             if (Files.exists(standing.fileIn(folder))) {
                 return standing;
             }
         }
-        if (StoreService.hasUsed(folder)) {
+        if (!StoreService.hasOpened(folder)) {
+            NEW.saveIn(folder);
+            return NEW;
+        }
+        if (Files.exists(folder.resolve(Witness.FILE)) || StoreService.hasObjects(folder)) {
             return INHERITED;
         }
-        NEW.saveIn(folder);
-        return NEW;
+        UNUSED.saveIn(folder);
+        return UNUSED;
     }
 
     /** Blocks. */
     void saveIn(Path folder) throws IOException {
-        Files.write(fileIn(Disk.createFolder(folder)), new byte[0]);
-        if (this != SETTLED) {
-            Files.deleteIfExists(SETTLED.fileIn(folder));
+        if (this != INHERITED) {
+            Files.write(fileIn(Disk.createFolder(folder)), new byte[0]);
+        }
+        for (Standing former : List.of(SETTLED, UNUSED)) {
+            if (former != this) {
+                Files.deleteIfExists(former.fileIn(folder));
+            }
         }
         Disk.sync(folder);
     }

@@ -5,10 +5,14 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.tenant.Tenants;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +93,7 @@ final class VettedMap implements PointerStore {
     }
 
     /** Has the store hold the point. If that has gone on to another era, or has lost its mark, this node stops. */
-    CompletableFuture<?> confirm(Point point) {
+    CompletableFuture<Boolean> confirm(Point point) {
         return marks.renew(point).handle((_, failure) -> {
             Point now = followed;
             Throwable cause = failure == null ? null : AlmanacException.unwrap(failure);
@@ -103,13 +107,51 @@ final class VettedMap implements PointerStore {
         });
     }
 
+    /** The same for the first revision of the map's era. The store has that already, so this costs it no write. */
+    CompletableFuture<Boolean> confirmEra() {
+        Point now = Objects.requireNonNull(followed);
+        return confirm(now.at(now.era().after() + 1));
+    }
+
     @Override
     public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
         AlmanacException obstacle = obstacle();
-        return obstacle == null
-                ? pointers.swap(swaps)
-                : completedFuture(Collections.nCopies(
-                        swaps.size(), new SwapResult.Unknown(obstacle.problem().message())));
+        if (obstacle != null) {
+            return completedFuture(Collections.nCopies(
+                    swaps.size(), new SwapResult.Unknown(obstacle.problem().message())));
+        }
+        return changesTenants(swaps) ? requireLatestEra().thenCompose(_ -> pointers.swap(swaps)) : pointers.swap(swaps);
+    }
+
+    private static boolean changesTenants(List<Swap> swaps) {
+        for (Swap swap : swaps) {
+            for (Update update : swap.updates()) {
+                if (Tenants.isTheirs(update.key())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A write to a table learns from its put that another group has taken the store. A change of the map alone has to ask. It asks
+     * first, since its retry would take a swap that had landed for a success.
+     */
+    private CompletableFuture<?> requireLatestEra() {
+        return confirmEra()
+                .exceptionallyCompose(failure -> refusal != null || store.nodes() == null
+                        ? failedFuture(failure)
+                        // Without a large zone no majority answers. But an object's holders answer only callers of
+                        // their era.
+                        : store.get(ObjectNames.PACKS + "probe", 0, 1, ObjectStore.Lane.PROMPT)
+                                .handle((_, miss) -> {
+                                    if (miss == null
+                                            || !(AlmanacException.unwrap(miss) instanceof MissingObjectException)) {
+                                        throw unavailable(AlmanacException.unwrap(failure));
+                                    }
+                                    return true;
+                                }));
     }
 
     @Override

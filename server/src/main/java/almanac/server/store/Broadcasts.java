@@ -30,7 +30,32 @@ final class Broadcasts {
     }
 
     CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
-        return listInto(new ArrayList<>(), prefix, after, limit);
+        return listInto(
+                new ArrayList<>(),
+                prefix,
+                after,
+                limit,
+                query -> new Round<>(Wire.LISTING::decode, Wire.Listing::ready).start(Wire.LIST, query));
+    }
+
+    /** It needs every node's answer, and no node's word that it lacks nothing. */
+    CompletableFuture<List<Listed>> listFolders(String prefix, String after, int limit) {
+        return listInto(new ArrayList<>(), prefix, after, limit, query -> {
+            List<CompletableFuture<Buffer>> answers = placement.nodes().stream()
+                    .map(replica -> line.post(replica.node(), Wire.LIST, query, Patience.with(Lane.BULK, replica)))
+                    .toList();
+            return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                    .handle((_, failure) -> {
+                        if (failure != null) {
+                            throw ErrorCode.UNAVAILABLE.because(
+                                    "not every store node answers; start a lost one with an empty folder");
+                        }
+                        return answers.stream()
+                                .map(CompletableFuture::join)
+                                .map(Wire.LISTING::decode)
+                                .toList();
+                    });
+        });
     }
 
     CompletableFuture<Void> delete(List<String> names) {
@@ -58,21 +83,22 @@ final class Broadcasts {
         return lag.millis();
     }
 
-    private CompletableFuture<List<Listed>> listInto(List<Listed> listed, String prefix, String after, int limit) {
+    private CompletableFuture<List<Listed>> listInto(
+            List<Listed> listed,
+            String prefix,
+            String after,
+            int limit,
+            Function<Buffer, CompletableFuture<List<Wire.Listing>>> ask) {
         int page = Math.min(Wire.MAX_PAGE, limit - listed.size());
-        return new Round<>(Wire.LISTING::decode, Wire.Listing::ready)
-                .start(Wire.LIST, Wire.QUERY.encode(new Wire.Query(prefix, after, page)))
-                .thenCompose(listings -> {
-                    TreeMap<String, Seal> merged = new TreeMap<>();
-                    listings.forEach(listing -> listing.seals()
-                            .forEach(seal -> merged.merge(seal.name(), seal, (a, b) -> b.supersedes(a) ? b : a)));
-                    merged.values().stream()
-                            .limit(page)
-                            .forEach(seal -> listed.add(new Listed(seal.name(), seal.length())));
-                    return merged.size() < page || listed.size() == limit
-                            ? CompletableFuture.completedFuture(listed)
-                            : listInto(listed, prefix, listed.getLast().name(), limit);
-                });
+        return ask.apply(Wire.QUERY.encode(new Wire.Query(prefix, after, page))).thenCompose(listings -> {
+            TreeMap<String, Seal> merged = new TreeMap<>();
+            listings.forEach(listing -> listing.seals()
+                    .forEach(seal -> merged.merge(seal.name(), seal, (a, b) -> b.supersedes(a) ? b : a)));
+            merged.values().stream().limit(page).forEach(seal -> listed.add(new Listed(seal.name(), seal.length())));
+            return merged.size() < page || listed.size() == limit
+                    ? CompletableFuture.completedFuture(listed)
+                    : listInto(listed, prefix, listed.getLast().name(), limit, ask);
+        });
     }
 
     /** One request to all nodes. It needs answers that cover every majority, and gives the other nodes a short grace. */

@@ -35,6 +35,8 @@ final class LocalObjects implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
 
     static final String FORMAT_AND_LOCK = "format-1";
+    static final String SMALL = "small";
+    static final String LARGE = "large";
 
     private final Catalog catalog;
     private final HiddenRecords hidden = new HiddenRecords(record ->
@@ -76,11 +78,11 @@ final class LocalObjects implements AutoCloseable {
             lock.close();
             throw new IOException("another process is using " + folder + "; stop it first");
         }
-        logFolder = folder.resolve("small");
+        logFolder = folder.resolve(SMALL);
         space = new DiskSpace(folder, settings.capacityBytes(), heap.objectBytes(), catalog::objects);
         bulkSyncs = new BulkSyncs(settings);
-        largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
-        trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond(), troubles);
+        largeFiles = new LargeObjectFiles(folder.resolve(LARGE), bulkSyncs);
+        trash = new Trash(Disk.createFolder(folder.resolve(LARGE)), settings.deletedBytesPerSecond(), troubles);
         int fileBytes = settings.logFileBytes();
         promptLog = new SmallObjectLog(
                 "store-log", logFolder, fileBytes, space, logNumbers::incrementAndGet, logFiles::add);

@@ -169,6 +169,11 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         return inOneEpoch(used -> new Broadcasts(bulkCalls, used).list(prefix, after, limit));
     }
 
+    /** What the nodes' folders hold between them, even while those are in doubt. Every node must answer. */
+    public CompletableFuture<List<Listed>> listFolders(String prefix, String after, int limit) {
+        return new Broadcasts(bulkCalls, placement).listFolders(prefix, after, limit);
+    }
+
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);

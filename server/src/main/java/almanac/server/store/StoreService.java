@@ -149,8 +149,14 @@ public final class StoreService implements AutoCloseable {
     }
 
     /** Whether a store node of any release has opened the folder. */
-    public static boolean hasUsed(Path folder) {
+    public static boolean hasOpened(Path folder) {
         return Files.exists(folder.resolve(LocalObjects.FORMAT_AND_LOCK));
+    }
+
+    /** Whether it has files of objects, even if those are deleted. Blocks. */
+    public static boolean hasObjects(Path folder) throws IOException {
+        return !Disk.durableFiles(folder.resolve(LocalObjects.SMALL)).isEmpty()
+                || !Disk.durableFiles(folder.resolve(LocalObjects.LARGE)).isEmpty();
     }
 
     /**

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -25,7 +24,7 @@ class AdmissionTest {
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, wiped though the map names its folder, marked, inherited, healing, settled, forced, replaced since, rolled back (b), stamped ahead of the map, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, wiped though the map names its folder, marked, inherited, opened but never used (n), healing, settled, forced, replaced since, rolled back (b), stamped ahead of the map, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
@@ -35,6 +34,9 @@ class AdmissionTest {
         "iiii, admitted",
         "eeii, admitted",
         "eeei, refused",
+        "nnii, admitted",
+        "nnni, waits",
+        "eeni, waits",
         "es, admitted",
         "ees, admitted",
         "e?s, admitted",
@@ -84,11 +86,13 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownBug("r2-vlate-1")
     void folderThatAnEarlierReleaseOnlyOpenedIsNotInherited(@TempDir Path opened) throws IOException {
         Files.createFile(opened.resolve("format-1"));
 
-        assertThat(Standing.open(opened)).isEqualTo(Standing.NEW);
+        assertThat(Standing.open(opened)).isEqualTo(Standing.UNUSED);
+
+        Files.createFile(opened.resolve("large/copied.1"));
+        assertThat(Standing.open(opened)).isEqualTo(Standing.UNUSED);
     }
 
     @Test
@@ -130,7 +134,7 @@ class AdmissionTest {
                             id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
                     .in("zone-" + zone, null));
             // An empty folder is judged before its node has a map, and the first releases' maps name no folder.
-            if (kind != 'e' && kind != 'i') {
+            if (kind != 'e' && kind != 'i' && kind != 'n') {
                 lastUsed.put(id, LAST_USED);
             }
             if (kind != '?') {
@@ -142,18 +146,19 @@ class AdmissionTest {
 
     private Testimony word(char kind) {
         Point seen = switch (kind) {
-            case 'e', 'w', 'f', 'i' -> null;
+            case 'e', 'w', 'f', 'i', 'n' -> null;
             case 'o' -> history.begin(7);
             default -> own;
         };
         Standing standing = switch (kind) {
             case 'e', 'w', 'm' -> Standing.NEW;
             case 'i', 'u' -> Standing.INHERITED;
+            case 'n' -> Standing.UNUSED;
             case 'h' -> Standing.HEALING;
             default -> Standing.SETTLED;
         };
         FolderTag tag = switch (kind) {
-            case 'e', 'w', 'f', 'i', 'u' -> null;
+            case 'e', 'w', 'f', 'i', 'n', 'u' -> null;
             case 'r' -> FolderTag.random();
             case 'b' -> LAST_USED.at(49);
             case 'a' -> LAST_USED.at(51);

@@ -12,17 +12,21 @@ import almanac.server.copy.MemoryStore;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VettedMapTest {
     private final History history = new History();
     private final Point first = history.begin(100);
     private final MemoryStore objects = new MemoryStore();
+    private final List<PointerStore.Swap> sent = new ArrayList<>();
     private Point running = first;
     private Witness ofNode;
     private Witness ofStore;
@@ -32,6 +36,7 @@ class VettedMapTest {
     private final class Pointers implements PointerStore {
         @Override
         public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
+            sent.addAll(swaps);
             return completedFuture(List.of(new SwapResult.Applied(running.revision())));
         }
 
@@ -103,6 +108,20 @@ class VettedMapTest {
 
         assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("older than what the store");
         assertThat(objects.list("", "", 9).join()).hasSize(1);
+        assertIdle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"token/1", "tenant/acme", "tenant-keys/acme", "limits/acme"})
+    void groupThatAnotherHasOvertakenChangesNoTenantOrToken(String key) {
+        List<PointerStore.Swap> change =
+                List.of(new PointerStore.Swap(List.of(), List.of(new PointerStore.Update(key, new byte[1]))));
+        map.changesAfter(0).join();
+        map.swap(change).join();
+        ofStore.see(history.restart(first, 101));
+
+        assertThatThrownBy(map.swap(change)::join).hasMessageContaining("older than what the store");
+        assertThat(sent).hasSize(1);
         assertIdle();
     }
 
