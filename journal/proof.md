@@ -20,7 +20,7 @@ The *pledge* holds the highest term in which the member voted or led, and the fu
 A candidate's vote for itself is not noted. It matters only if the candidate wins, and then the term is noted before its first message.
 
 **Stale pledges.** A volume can run on another machine and come back rolled back, to meet its old pledge. So each join is a swap that raises the member's *run*, and a member resumes only within a majority whose
-logs name no later run of any of them. Uncommitted entries count, since a voter may not yet know that it committed one. That is why a member with a pledge doesn't ask a leader that has no quorum to let it join: the entry would void the pledge for nothing.
+logs name no later run of any of them. Uncommitted entries count, since a voter may not yet know that it committed one. A member that holds a pledge [claims the next run first](bugs/join-that-cannot-commit.md), so its own request never voids it.
 
 Members that all came back from before a cold start would confirm each other. So the store must know of no later era, as for a cold start.
 
@@ -32,8 +32,8 @@ A log names its voters' addresses, so a pledge is void once one has changed.
 
 [experiments/proof](../experiments/proof/voters.pml) has three voters on two hosts each, in Spin. A disk may come back with any prefix of its log, or with the log before its last truncation.
 
-With three terms, three entries and two crashes, the whole search had 112 million states and no fault, in 265 s. Each rule is needed: with a third crash allowed, Spin finds a lost entry or a term led twice
-without the term, the acknowledgements, the leader's commits or the runs. A whole search with three crashes was stopped for want of memory.
+With three terms, three entries and two crashes, the whole search had 126 million states and no fault. Each rule is needed: with a third crash allowed, Spin finds a lost entry or a term led twice
+without the term, the acknowledgements, the leader's commits, the runs or their series. A whole search with three crashes was stopped for want of memory.
 
 The model has no changes of voters, no eras and no group of five. Those rest on the argument beside `Word`, and on tests.
 

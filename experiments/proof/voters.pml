@@ -4,6 +4,8 @@
  *
  * A log is a number with one hexadecimal digit for each entry, the last one lowest. The digit is 4 * term + kind, where
  * kind 0 is a swap, and kind n + 1 begins a new run of voter n. Each -DWITHOUT_ switch drops one rule.
+ *
+ * A run here is a whole series of the program's. Runs within one tell apart only the copies of a mark, which the model never makes.
  */
 #ifndef CRASHES
 #define CRASHES 2
@@ -69,6 +71,29 @@ inline commit(l) {
     entries = 0
 }
 
+/* a appends an entry of that kind, commits it with the third voter, and b installs that log. */
+inline admit(a, b, kind) {
+    log[a] = 16 * log[a] + 4 * term[a] + kind;
+    replicate(a, third(a, b));
+    commit(a);
+    overwritten[b] = (begins(log[b], log[a]) -> overwritten[b] : log[b]);
+    log[b] = log[a]
+}
+
+inline begin(a, b) {
+    phase[b] = RUNNING;
+    marked[here(b)] = true;
+    markRun[here(b)] = runOf(log[b], b);
+    markReach[here(b)] = reach(log[b]);
+    enter(b, term[a])
+}
+
+#define mayAdmit(a, b) (leads[a] && phase[b] != RUNNING && size(log[a]) < ENTRIES && phase[third(a, b)] == RUNNING && term[third(a, b)] <= term[a])
+#ifdef WITHOUT_SERIES
+#define claims(a, b) marked[here(b)]
+#else
+#define claims(a, b) (marked[here(b)] && markRun[here(b)] == runOf(log[a], b))
+#endif
 #define follows(l, f) (leads[l] && phase[f] == RUNNING && term[f] <= term[l] && lastTerm(log[l]) == term[l])
 #ifdef WITHOUT_RUNS
 #define endorses(a, b) true
@@ -94,17 +119,13 @@ end: do
         leads[a] && phase[b] != RUNNING && size(log[a]) < ENTRIES -> log[a] = 16 * log[a] + 4 * term[a] + b + 1
     }
     :: d_step { /* b joins by a barrier, which the two others commit. */
-        leads[a] && phase[b] != RUNNING && size(log[a]) < ENTRIES && phase[third(a, b)] == RUNNING && term[third(a, b)] <= term[a] ->
-        log[a] = 16 * log[a] + 4 * term[a] + b + 1;
-        replicate(a, third(a, b));
-        commit(a);
-        overwritten[b] = (begins(log[b], log[a]) -> overwritten[b] : log[b]);
-        log[b] = log[a];
-        phase[b] = RUNNING;
-        marked[here(b)] = true;
-        markRun[here(b)] = runOf(log[b], b);
-        markReach[here(b)] = reach(log[b]);
-        enter(b, term[a])
+        mayAdmit(a, b) -> admit(a, b, b + 1); begin(a, b)
+    }
+    :: d_step { /* The same by the holder of the latest mark, which stays in its run. */
+        mayAdmit(a, b) && claims(a, b) -> admit(a, b, 0); begin(a, b)
+    }
+    :: d_step { /* It gets no further than its disk, and keeps its mark. */
+        mayAdmit(a, b) && claims(a, b) -> admit(a, b, 0); phase[b] = DOWN
     }
     :: d_step { /* a resumes on the word of b, which runs or holds a pledge too. */
         phase[a] == HOLDING && phase[b] != DOWN && endorses(b, a) && endorses(a, b) ->

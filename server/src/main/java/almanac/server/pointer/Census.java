@@ -37,8 +37,12 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 >= majority(leader.voters());
     }
 
-    boolean someoneIsBusy() {
-        return others.stream().anyMatch(other -> other.phase() == Phase.BUSY);
+    /** Whether a member is busy, or has a word that didn't come in time. */
+    boolean mayYetHearMoreThan(List<Word> words) {
+        return others.stream()
+                .anyMatch(other -> other.phase() == Phase.BUSY
+                        || (other.phase() != Phase.WAITING
+                                && words.stream().noneMatch(word -> word.id().equals(other.id()))));
     }
 
     /** Whether a leader that is not behind this member has no vote for it. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -354,7 +355,7 @@ final class Member implements AutoCloseable {
         if (inviter.isPresent()) {
             join(inviter.get(), Wire.IMAGE);
         } else if (mayComeBack && leader.filter(census::hasQuorum).isEmpty()) {
-            // A join that can't be committed would void the pledge for nothing.
+            // A join can't be committed.
             mayComeBack = comeBack();
         } else if (leader.isPresent()) {
             join(leader.get(), Wire.JOIN);
@@ -399,7 +400,7 @@ final class Member implements AutoCloseable {
         }
         if (!back.word().isConfirmedBy(words)) {
             note("waiting for a leader, or for " + census.absent() + " to start");
-            return !hasPolled || census.barsColdStart() || census.someoneIsBusy();
+            return !hasPolled || census.barsColdStart() || census.mayYetHearMoreThan(words);
         }
         if (guard.isOfLatestEra(back.log())) {
             runNumber = back.pledge().run();
@@ -414,7 +415,7 @@ final class Member implements AutoCloseable {
     private void join(Report source, String path) throws IOException {
         comeback = null;
         state = busy(state.ticket());
-        Admission admission = fetch(source, path + "?member=" + URLEncoder.encode(node.id(), UTF_8));
+        Admission admission = fetch(source, path.equals(Wire.JOIN) ? requestToJoin(source) : path);
         if (path.equals(Wire.JOIN)) {
             // The group works. Left for a later stop, the override would give up swaps that the operator never did.
             disk.endForce();
@@ -426,6 +427,14 @@ final class Member implements AutoCloseable {
         runNumber = Runs.of(node.id(), admission.image());
         begin(admission, admission.image().position().term(), List.of());
         note("joined with an image from " + source.id());
+    }
+
+    /** The claim keeps the pledge good, should the join get no further than a log. */
+    private String requestToJoin(Report leader) throws IOException {
+        deposits.reclaim(contacts);
+        OptionalLong claimed = Pledge.claimNextRun(proofs, leader.position().groupId());
+        runNumber = claimed.orElse(runNumber);
+        return Wire.JOIN + "?member=" + URLEncoder.encode(node.id(), UTF_8) + "&claim=" + claimed.orElse(Runs.NO_CLAIM);
     }
 
     /** Goes on in the same group with the same log, as any Raft member may after a crash. */

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What a run of Ratis has promised, noted in the {@link ProofFolder} before any other node can learn of it: the highest
@@ -45,6 +46,19 @@ final class Pledge {
         boolean isKeptBy(Position logEnd) {
             return logEnd.groupId() == furthest.groupId() && !furthest.isAfter(logEnd);
         }
+
+        private byte[] toBytes() {
+            Encoder rest = new Encoder().number(run).number(furthest.era()).number(furthest.groupId());
+            byte[] tail =
+                    rest.list(addresses, (address, _) -> rest.text(address)).toBytes();
+            return ByteBuffer.allocate(HEAD_BYTES + tail.length)
+                    .putLong(FORMAT_AT, Versions.FORMAT)
+                    .putLong(TERM_AT, term)
+                    .putLong(ENTRY_TERM_AT, furthest.term())
+                    .putLong(ENTRY_INDEX_AT, furthest.index())
+                    .put(HEAD_BYTES, tail)
+                    .array();
+        }
     }
 
     private final ProofFolder proofs;
@@ -52,17 +66,14 @@ final class Pledge {
 
     Pledge(ProofFolder proofs, long run, long term, Position logEnd, List<NodeConfig> known) throws IOException {
         this.proofs = proofs;
-        Encoder rest = new Encoder().number(run).number(logEnd.era()).number(logEnd.groupId());
-        byte[] tail = rest.list(known, (node, _) -> rest.text(addressOf(node))).toBytes();
         memory = proofs.begin(
                 FILE,
-                ByteBuffer.allocate(HEAD_BYTES + tail.length)
-                        .putLong(FORMAT_AT, Versions.FORMAT)
-                        .putLong(TERM_AT, term)
-                        .putLong(ENTRY_TERM_AT, logEnd.term())
-                        .putLong(ENTRY_INDEX_AT, logEnd.index())
-                        .put(HEAD_BYTES, tail)
-                        .array());
+                new Left(
+                                run,
+                                term,
+                                logEnd,
+                                known.stream().map(Pledge::addressOf).toList())
+                        .toBytes());
     }
 
     /** For a run that nobody will resume. */
@@ -87,6 +98,21 @@ final class Pledge {
                                     bytes.getLong(ENTRY_INDEX_AT)),
                             in.list(Decoder::text));
                 });
+    }
+
+    /**
+     * Makes a pledge in that group name the next {@linkplain Runs run}, before the member asks for it, and returns that run. No run of
+     * Ratis may be using the pledge.
+     */
+    static OptionalLong claimNextRun(ProofFolder proofs, long groupId) throws IOException {
+        Left left = leftIn(proofs)
+                .filter(held -> held.furthest.groupId() == groupId)
+                .orElse(null);
+        if (left == null) {
+            return OptionalLong.empty();
+        }
+        proofs.begin(FILE, new Left(left.run + 1, left.term, left.furthest, left.addresses).toBytes());
+        return OptionalLong.of(left.run + 1);
     }
 
     static void withdraw(ProofFolder proofs) throws IOException {

@@ -138,7 +138,7 @@ final class PointerEndpoint implements AutoCloseable {
         } else if (path.equals(Wire.JOIN)) {
             sendImage(
                     response,
-                    run.beginRunOf(request.getParam("member"))
+                    run.beginRunOf(request.getParam("member"), Long.parseLong(request.getParam("claim")))
                             .thenApplyAsync(_ -> run.admission().toBytes(), imageThread));
         } else {
             refuse(response, 404, "no such call");

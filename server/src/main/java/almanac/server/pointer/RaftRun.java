@@ -131,9 +131,9 @@ final class RaftRun implements AutoCloseable {
         }
     }
 
-    /** A barrier that voids the member's earlier pledges. */
-    CompletableFuture<?> beginRunOf(String member) {
-        return submit(UUID.randomUUID(), 0, Wire.entry(List.of(Wire.swaps(List.of(Runs.next(map, member))))))
+    /** A barrier that voids the member's earlier pledges, but for the one that has made the claim. */
+    CompletableFuture<?> beginRunOf(String member, long claimed) {
+        return submit(UUID.randomUUID(), 0, Wire.entry(List.of(Wire.swaps(List.of(Runs.next(map, member, claimed))))))
                 .thenAccept(outcome -> {
                     if (!(Wire.readOutcome(outcome).results().getFirst() instanceof SwapResult.Applied)) {
                         throw new IllegalStateException("another run of " + member + " has begun meanwhile");

@@ -12,19 +12,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts each member's joins, in the map. A {@link Pledge} names its run, and is void once a later one is in any log: the
  * member has then made promises elsewhere, as on another machine.
+ *
+ * <p>A join may be logged and never answered. So a member that holds a pledge first raises the run in that, which it <em>claims</em>.
+ * It replaces that same pledge before it promises more. Any other join begins a new <em>series</em> of runs, which no claim reaches.
  */
 public final class Runs {
     public static final Family<Long> FAMILY = Family.of("pointer-run/", Long.class);
 
+    /** A run is so many times its series, plus the member's joins. */
+    static final long SERIES = 1L << 32;
+
+    static final long NO_CLAIM = 0;
+
     private Runs() {}
 
     /** The condition keeps a request that was held up from lowering the count. */
-    static Swap next(PointerMap map, String member) {
+    static Swap next(PointerMap map, String member, long claimed) {
         String key = FAMILY.key(member);
         Change last = map.find(key);
         return new Swap(
                 List.of(new Condition(key, last == null ? 0 : last.generation())),
-                List.of(new Update(key, FAMILY.encoder().apply(numberIn(last) + 1))));
+                List.of(new Update(key, FAMILY.encoder().apply(after(numberIn(last), claimed)))));
+    }
+
+    static long after(long last, long claimed) {
+        return last + 1 + (claimed > last && claimed / SERIES == last / SERIES ? 0 : SERIES);
     }
 
     static long of(String member, Image image) {

@@ -13,11 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComebackTest {
     private static final Voters THREE = Voters.of(List.of("a", "b", "c"));
@@ -148,7 +152,9 @@ class ComebackTest {
 
             group.start(0, 1);
             awaitReadyOrWaiting(group, 1);
-            group.startAll();
+            if (group.service(1).status().get("role").equals("waiting")) {
+                group.startAll();
+            }
 
             assertThat(group.read()).isEqualTo(Map.of("key", "new"));
         }
@@ -161,7 +167,6 @@ class ComebackTest {
             group.stop(2);
             group.put("key", "kept");
             group.stop(1);
-            Files.deleteIfExists(group.folder(1).resolve("receipt"));
 
             group.start(1);
             awaitReadyOrWaiting(group, 1);
@@ -170,19 +175,61 @@ class ComebackTest {
         }
     }
 
-    @Test
-    void pledgeFromBeforeARunOnAnotherMachineIsVoid() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pledgeFromBeforeAJoinIsVoid(boolean onAnotherMachine) throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             group.crash(1);
             group.saveDisk(1);
             byte[] left = group.proofs(1).read("pointer").orElseThrow().array();
-            group.proofs(1).forget();
+            if (onAnotherMachine) {
+                group.proofs(1).forget();
+            } else {
+                // So that it can't resume in place of the join.
+                group.wipe(1);
+            }
             group.startAll();
             leaveTheLastSwapOnlyOnOneAndTwo(group);
             group.rollBack(1);
             group.proofs(1).begin("pointer", left);
 
             assertWaitsForTwo(group);
+        }
+    }
+
+    @Test
+    void claimReachesNoRunThatWasBegunWithoutItsPledge() {
+        long own = Runs.after(0, 1);
+        assertThat(own).isEqualTo(1);
+        assertThat(Runs.after(own, own + 5)).as("after requests that were lost").isEqualTo(own + 1);
+
+        long elsewhere = Runs.after(own, Runs.NO_CLAIM);
+        assertThat(elsewhere).isGreaterThan(own + Runs.SERIES);
+        assertThat(Runs.after(elsewhere, own + 1)).isGreaterThan(elsewhere + Runs.SERIES);
+        assertThat(Runs.after(own, own)).as("by an old copy of the pledge").isEqualTo(elsewhere);
+    }
+
+    @Test
+    void memberKeepsItsPledgeWhileAWordIsLate() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            dropTwo(group);
+            group.crash(1);
+            ThreadPoolExecutor words = (ThreadPoolExecutor)
+                    PointerGroup.field(PointerGroup.field(group.service(0), "endpoint"), "imageThread");
+            CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+            words.execute(thawed::join);
+            try {
+                group.start(1);
+                await(
+                        "it has asked thrice, or given up",
+                        () -> words.getQueue().size() >= 3
+                                || group.service(0).status().get("era").equals(3L));
+            } finally {
+                thawed.complete(true);
+            }
+
+            group.awaitReady();
+            assertThat(group.service(1).status()).containsEntry("era", 2L);
         }
     }
 

@@ -104,7 +104,7 @@ final class Counter implements AutoCloseable {
     }
 
     private long joinsUpTo(long revision, Change latest) {
-        long number = Runs.FAMILY.decoder().apply(latest.value());
+        long number = Runs.FAMILY.decoder().apply(latest.value()) % Runs.SERIES;
         joins.put(latest.key() + " " + number, latest.generation());
         while (joins.getOrDefault(latest.key() + " " + number, 0L) > revision) {
             number--;

@@ -57,8 +57,13 @@ class EraGuardTest {
             Point now = pointOf(group);
 
             group.network.speakFor(before.era()::id);
-            assertThatThrownBy(group.store.barrier()::join).hasMessageContaining("check its map");
-            assertThat(group.store.changesAfter(now.revision()).join().complete())
+            await(
+                    "a barrier is refused in time",
+                    () -> assertThatThrownBy(group.store.barrier()::join)
+                            .actual()
+                            .getMessage()
+                            .contains("check its map"));
+            assertThat(group.patient.changesAfter(now.revision()).join().complete())
                     .isTrue();
             group.network.speakFor(() -> null);
 
@@ -73,6 +78,6 @@ class EraGuardTest {
     }
 
     private static Point pointOf(PointerGroup group) {
-        return Point.of(group.store.changesAfter(0).join());
+        return Point.of(group.patient.changesAfter(0).join());
     }
 }

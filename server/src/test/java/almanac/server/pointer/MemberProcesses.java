@@ -55,6 +55,11 @@ final class MemberProcesses implements AutoCloseable {
         }
     }
 
+    /** As after {@link #limitFileBytes}, from its first write on. */
+    void startWithAFullDisk(int member) throws IOException {
+        processes.put(member, launch(group.node(member), "prlimit", "--fsize=1:"));
+    }
+
     void awaitReady() {
         PointerGroup.await(
                 "every member is ready",
@@ -111,8 +116,8 @@ final class MemberProcesses implements AutoCloseable {
         return processes.get(member);
     }
 
-    private Process launch(NodeConfig node) throws IOException {
-        List<String> command = new ArrayList<>();
+    private Process launch(NodeConfig node, String... wrapper) throws IOException {
+        List<String> command = new ArrayList<>(List.of(wrapper));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(javaOptions);
         command.addAll(List.of(

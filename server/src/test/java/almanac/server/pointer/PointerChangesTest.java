@@ -112,7 +112,7 @@ class PointerChangesTest {
                         "it waits for the newcomer",
                         () -> List.of("p3").equals(service.status().get("absent")));
             }
-            assertThat(group.service(2).status()).containsEntry("role", "waiting");
+            group.awaitRole(2, "waiting");
 
             group.stop(0);
             group.start(3);
@@ -130,23 +130,25 @@ class PointerChangesTest {
             group.want(0, 1);
             group.start(1);
             awaitVoters(group, 0, 1);
-            await("the newcomer leads", () -> {
-                group.service(0).handOver();
-                return "leader".equals(group.service(1).status().get("role"));
-            });
 
-            await("a barrier passes", () -> withOldFile.barrier().join() > 0);
-            assertThat(group.service(1).status()).containsEntry("role", "leader");
+            await("a barrier passes within a term that the newcomer leads", () -> {
+                group.service(0).handOver();
+                RaftRun newcomer = group.run(1);
+                long term = newcomer.term();
+                return newcomer.leads()
+                        && withOldFile.barrier().join() > 0
+                        && newcomer.leads()
+                        && newcomer.term() == term;
+            });
         }
     }
 
     @Test
     void nodeThatCannotReachTheLeaderSwapsAndFollowsThroughAFollower() throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of());
                 ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             ClusterConfig withoutLeader = withLeaderAt(group, group.leader(), silent.getLocalPort());
-            try (RemotePointerStore cutOff = new RemotePointerStore(withoutLeader, group.network)) {
-                await("a barrier passes", () -> cutOff.barrier().join() > 0);
+            try (RemotePointerStore cutOff = group.patientClient(withoutLeader)) {
                 long before = cutOff.barrier().join();
 
                 assertThat(cutOff.swap(List.of(PointerGroup.swap("key", 0, "saved")))
@@ -163,7 +165,7 @@ class PointerChangesTest {
 
     @Test
     void followerThatCannotCallTheLeaderEitherIsPassedOver() throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of());
                 ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             int leader = group.leader();
             ClusterConfig withoutLeader = withLeaderAt(group, leader, silent.getLocalPort());

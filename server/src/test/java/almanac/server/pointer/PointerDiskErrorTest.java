@@ -39,8 +39,7 @@ class PointerDiskErrorTest {
             group.rollBack(1);
             group.wipe(2);
 
-            members.start(0);
-            members.limitFileBytes(0, "1");
+            members.startWithAFullDisk(0);
             members.startAll();
             group.put("after", "kept");
             assertThat(group.read()).containsOnlyKeys("early", "late", "after");
@@ -57,8 +56,7 @@ class PointerDiskErrorTest {
             group.put("before", "kept");
             group.stopAll();
             for (int member = 0; member < 2; member++) {
-                members.start(member);
-                members.limitFileBytes(member, "1");
+                members.startWithAFullDisk(member);
             }
             members.startAll();
             await(
@@ -83,11 +81,14 @@ class PointerDiskErrorTest {
             MemberDisk disk = new MemberDisk(group.folder(0).resolve("pointer"));
             assertThat(disk.isForced()).isTrue();
 
-            members.start(0);
-            members.limitFileBytes(0, "1");
+            members.startWithAFullDisk(0);
 
             await("the override has ended", () -> !disk.isForced());
-            assertThat(members.reports().getFirst().ready()).isFalse();
+            try (MemberCalls calls = new MemberCalls(group.network)) {
+                assertThat(Report.read(group.post(calls, 0, Wire.REPORT, MemberCalls.EMPTY))
+                                .ready())
+                        .isFalse();
+            }
         }
     }
 
@@ -125,10 +126,10 @@ class PointerDiskErrorTest {
             members.kill((failing + 1) % 3);
             group.put("before", "kept");
             members.limitFileBytes(failing, "1");
-            group.store.barrier().exceptionally(_ -> 0L).join();
-            await(
-                    "it has stopped",
-                    () -> members.reports().stream().anyMatch(report -> report.phase() != Report.Phase.RUNNING));
+            await("it has stopped", () -> {
+                group.store.barrier().exceptionally(_ -> 0L).join();
+                return members.reports().stream().anyMatch(report -> report.phase() != Report.Phase.RUNNING);
+            });
             members.limitFileBytes(failing, "unlimited");
 
             group.put("after", "kept");

@@ -20,6 +20,7 @@ import almanac.server.net.PeerNetwork;
 import almanac.server.net.SocketStreams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,10 +29,14 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,12 +49,17 @@ import org.apache.ratis.util.FileUtils;
 final class PointerGroup implements AutoCloseable {
     private static final int FIRST_PORT = 21000;
     private static final int PORTS = 900;
+    private static final long PATIENCE_MILLIS = 90_000;
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger((int) (ProcessHandle.current().pid() * 131 % PORTS));
 
     volatile ClusterConfig cluster;
     final PeerNetwork network;
     final RemotePointerStore store;
+
+    /** For calls that must succeed at the first try, however slow the machine is. */
+    final RemotePointerStore patient;
+
     private final List<NodeConfig> everListed = new ArrayList<>();
     private final List<DatagramSocket> reservations = new ArrayList<>();
     private final Map<Integer, PointerService> running = new ConcurrentHashMap<>();
@@ -64,12 +74,64 @@ final class PointerGroup implements AutoCloseable {
         nodes.forEach(node -> PointerService.format(cluster, node));
         network = new PeerNetwork(cluster.secret());
         store = new RemotePointerStore(cluster, network);
+        patient = patientClient(cluster);
     }
 
     static PointerGroup started(Path folder, int members, Map<String, String> settings) throws IOException {
         PointerGroup group = new PointerGroup(folder, members, settings);
         group.startAll();
         return group;
+    }
+
+    /** Three members whose elections take so long to begin that no stall of the machine changes the leader. */
+    static PointerGroup steady(Path folder, Map<String, String> settings) throws IOException {
+        Map<String, String> all = new HashMap<>(settings);
+        all.put("pointer_election_millis", "30000");
+        PointerGroup group = new PointerGroup(folder, 3, all);
+        group.start(0, 1, 2);
+        await("all run", () -> group.run(0) != null && group.run(1) != null && group.run(2) != null);
+        await("a member leads", group::electUnlessLed);
+        group.awaitReady();
+        return group;
+    }
+
+    /** Does for a {@link #steady} group what its timers would do much later. Returns whether it had a leader. */
+    boolean electUnlessLed() throws IOException, ReflectiveOperationException {
+        List<RaftRun> runs = List.of(run(0), run(1), run(2));
+        if (runs.stream().allMatch(run -> run.role().equals("follower"))) {
+            RaftRun longest = Collections.max(
+                    runs, Comparator.comparing(run -> run.silence().logEnd(), Position.ORDER));
+            longest.standInPlaceOf(Objects.requireNonNullElse(longest.followedLeader(), "nobody"));
+        }
+        return runs.stream().anyMatch(RaftRun::leads);
+    }
+
+    RemotePointerStore patientClient(ClusterConfig known) {
+        return new RemotePointerStore(known, network, null, PATIENCE_MILLIS);
+    }
+
+    /** Null unless it runs Ratis. */
+    RaftRun run(int member) throws ReflectiveOperationException {
+        return ((Member) field(service(member), "member")).run();
+    }
+
+    static Object field(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+
+    /** Asks again while the member is late, as in accepting the connection, and throws its refusal. */
+    byte[] post(MemberCalls calls, int member, String uri, byte[] body) {
+        List<CompletableFuture<byte[]>> tries = new ArrayList<>();
+        await("it answers", () -> {
+            tries.add(calls.tell(node(member), uri, body, PATIENCE_MILLIS));
+            return tries.getLast()
+                    .handle((_, failure) ->
+                            failure == null || failure.getMessage().contains(" answered "))
+                    .join();
+        });
+        return tries.getLast().join();
     }
 
     private NodeConfig newNode() throws IOException {
@@ -143,12 +205,13 @@ final class PointerGroup implements AutoCloseable {
         awaitReady();
     }
 
-    /** As a reboot, which leaves no proof. */
+    /** As a power cut, which leaves no proof, and no pledge with another member. */
     void stop(int... members) {
         crash(members);
         for (int member : members) {
             try {
                 proofs(member).forget();
+                Files.deleteIfExists(folder(member).resolve("receipt"));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -198,10 +261,14 @@ final class PointerGroup implements AutoCloseable {
         FileUtils.deleteFully(folder(member));
     }
 
-    /** The member must be stopped or frozen. */
-    void saveDisk(int member) throws IOException {
-        FileUtils.deleteFully(saved(member));
-        copy(folder(member), saved(member));
+    /** It begins again if the member renames a file meanwhile. */
+    void saveDisk(int member) {
+        await("the disk is copied", () -> {
+            List<Path> before = files(member, "");
+            FileUtils.deleteFully(saved(member));
+            copy(folder(member), saved(member));
+            return files(member, "").equals(before);
+        });
     }
 
     void rollBack(int member) throws IOException {
@@ -267,7 +334,7 @@ final class PointerGroup implements AutoCloseable {
 
     /** A condition that throws an exception counts as not met yet. */
     static void await(String what, Callable<Boolean> condition) {
-        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS);
         Exception last = null;
         while (System.nanoTime() - deadline < 0) {
             try {
@@ -313,6 +380,7 @@ final class PointerGroup implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+        patient.close();
         stopAll();
         reservations.forEach(DatagramSocket::close);
     }

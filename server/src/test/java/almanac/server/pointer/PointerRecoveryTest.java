@@ -54,7 +54,9 @@ class PointerRecoveryTest {
             assertThatThrownBy(group.store.barrier()::join).hasMessageContaining("unavailable");
             group.awaitRole(0, "waiting");
             group.awaitRole(1, "waiting");
-            assertThat(group.service(0).status()).containsEntry("absent", List.of("p2"));
+            await(
+                    "only p2 is absent",
+                    () -> group.service(0).status().get("absent").equals(List.of("p2")));
 
             group.startAll();
             assertThat(group.read()).isEqualTo(Map.of("key", "new"));
@@ -70,14 +72,14 @@ class PointerRecoveryTest {
             await("it is unsafe to stop", () ->
                     !(boolean) group.service(1).status().get("safe_to_stop"));
             group.put("key", "kept");
-            long revision = group.store.barrier().join();
+            long revision = group.patient.barrier().join();
             group.stop(1);
 
             PointerService.force(group.cluster, group.node(1));
             group.start(1);
             group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
-            assertThat(group.store.changesAfter(revision).join().complete()).isTrue();
+            assertThat(group.patient.changesAfter(revision).join().complete()).isTrue();
             assertThat(group.files(1, "force")).isEmpty();
 
             group.put("later", "kept");
@@ -116,9 +118,9 @@ class PointerRecoveryTest {
             }
             group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "saved"));
-            long revision = group.store.barrier().join();
+            long revision = group.patient.barrier().join();
             assertThat(revision).isGreaterThan(90);
-            assertThat(group.store
+            assertThat(group.patient
                             .swap(List.of(PointerGroup.swap("key", 70, "new")))
                             .join())
                     .containsExactly(new Applied(revision + 1));

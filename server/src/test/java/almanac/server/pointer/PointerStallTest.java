@@ -1,16 +1,14 @@
 package almanac.server.pointer;
 
 import static almanac.server.pointer.PointerGroup.await;
+import static almanac.server.pointer.PointerGroup.field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.format.bytes.Decoder;
-import almanac.reference.KnownBug;
-import almanac.server.config.NodeConfig;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,12 +43,19 @@ class PointerStallTest {
 
     @Test
     void slowLeaderHandsOverUnlessAllAreSlow() throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of())) {
             int leader = group.leader();
             int prompt = (leader + 2) % 3;
             group.service((leader + 1) % 3).setSlow(true);
             group.service(leader).setSlow(true);
-            group.awaitRole(prompt, "leader");
+            await(
+                    "the prompt one leads",
+                    () -> group.electUnlessLed() && group.service(prompt).leads());
+            await(
+                    "it knows that the others are slow",
+                    () -> ((Census) field(field(group.service(prompt), "member"), "census"))
+                                    .others().stream().filter(Report::slow).count()
+                            == 2);
 
             Object term = group.service(prompt).status().get("term");
             group.service(prompt).setSlow(true);
@@ -95,7 +101,7 @@ class PointerStallTest {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
             int leader = group.leader();
             int hung = (leader + 1) % 3;
-            RaftRun run = runOf(group, hung);
+            RaftRun run = group.run(hung);
             synchronized (lockAfterEachSync(run)) {
                 await("its log has stalled", () -> {
                     group.put("key", "kept");
@@ -118,37 +124,44 @@ class PointerStallTest {
     }
 
     @Test
-    @KnownBug("join-that-cannot-commit")
     void memberResumesThoughItsJoinMetADiskThatHadJustHung() throws Exception {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"));
-                MemberCalls calls = new MemberCalls(group.network)) {
-            int leader = group.leader();
-            int hung = (leader + 1) % 3;
-            int restarted = (leader + 2) % 3;
-            RaftRun leaders = runOf(group, leader);
-            Map<String, Long> runs = leaders.runs();
-            synchronized (lockAfterEachSync(runOf(group, hung))) {
-                group.crash(restarted);
-                // As its next process does before the stall is noticed.
-                var _ = calls.download(group.node(leader), Wire.JOIN + "?member=p" + restarted);
-                await("the leader has logged the join", () -> !leaders.runs().equals(runs));
-                group.service(hung).watchDisk(() -> true);
-                await(
-                        "the hung one is absent",
-                        () -> calls.report(group.node(hung)).join() == null);
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.crash(0);
+            group.put("before", "kept");
+            CompletableFuture<String> hung = new CompletableFuture<>();
+            // Whichever of the two others follows takes nothing from the join on, which the leader has logged.
+            CodeInjectionForTesting.put(FOLLOWER_APPENDS, (member, _, arguments) -> {
+                if (hasJoin((AppendEntriesRequestProto) arguments[1])) {
+                    hung.complete(member.toString());
+                }
+                if (hung.getNow("").equals(member.toString())) {
+                    throw new IllegalStateException("its disk hangs");
+                }
+                return true;
+            });
+            group.start(0);
+            await("the join has met that disk", () -> {
+                if (group.run(0) != null && !hung.isDone()) {
+                    // It saw no leader in time, and resumed without asking.
+                    group.crash(0);
+                    group.start(0);
+                }
+                return hung.isDone();
+            });
+            group.stop(Integer.parseInt(hung.join().substring(1)));
 
-                group.start(restarted);
-                ComebackTest.awaitReadyOrWaiting(group, restarted);
+            ComebackTest.awaitReadyOrWaiting(group, 0);
 
-                assertThat(group.service(restarted).isReady())
-                        .as("it has resumed")
-                        .isTrue();
-            }
+            assertThat(group.service(0).status()).doesNotContainEntry("role", "waiting");
+            group.put("after", "kept");
+            assertThat(group.read()).containsOnlyKeys("before", "after");
         }
     }
 
-    private static RaftRun runOf(PointerGroup group, int member) throws ReflectiveOperationException {
-        return ((Member) field(group.service(member), "member")).run();
+    private static boolean hasJoin(AppendEntriesRequestProto request) {
+        Map<String, Long> runs = new HashMap<>();
+        request.getEntriesList().forEach(entry -> Runs.raise(runs, MapStateMachine.swapsIn(entry)));
+        return !runs.isEmpty();
     }
 
     /** The log's writer needs it. */
@@ -207,7 +220,7 @@ class PointerStallTest {
 
     @Test
     void leaderReplacesConnectionsThatWentSilentWithTheirMachine() throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of())) {
             int restarted = (group.leader() + 1) % 3;
             group.stop(restarted);
             ServerSocket port = new ServerSocket(group.node(restarted).raftPort(), 2, InetAddress.getLoopbackAddress());
@@ -226,8 +239,7 @@ class PointerStallTest {
 
     @Test
     void readersGetEverySwapPastAFollowerThatStandsStill() throws IOException {
-        try (PointerGroup group = PointerGroup.started(
-                folder, 3, Map.of("pointer_election_millis", "1000", "pointer_leader_feed_rate", "0"))) {
+        try (PointerGroup group = PointerGroup.steady(folder, Map.of("pointer_leader_feed_rate", "0"))) {
             String stalled = "p" + (group.leader() + 1) % 3;
             CompletableFuture<Boolean> thawed = new CompletableFuture<>();
             CodeInjectionForTesting.put(
@@ -235,7 +247,7 @@ class PointerStallTest {
             try {
                 // Each reader starts at a follower of its own choice.
                 for (int reader = 0; reader < 10; reader++) {
-                    try (RemotePointerStore store = new RemotePointerStore(group.cluster, group.network)) {
+                    try (RemotePointerStore store = group.patientClient(group.cluster)) {
                         long before = store.barrier().join();
                         group.put("key", "v" + reader);
                         assertThat(store.changesAfter(before).join().changes())
@@ -250,26 +262,20 @@ class PointerStallTest {
     }
 
     @Test
-    void followerGivesTheFeedOnlyToReadersOfItsOwnGroup() throws IOException {
+    void followerGivesTheFeedOnlyToReadersOfItsOwnGroup() throws Exception {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
                 MemberCalls calls = new MemberCalls(group.network)) {
-            NodeConfig follower = group.node((group.leader() + 1) % 3);
-            long groupId = calls.report(follower).join().position().groupId();
-            long before = group.store.barrier().join();
+            int follower = (group.leader() + 1) % 3;
+            long groupId = group.run(follower).map().position().groupId();
+            long before = group.patient.barrier().join();
             group.put("key", "kept");
             String uri = Wire.CHANGES + "?after=" + before + "&least=0&group=";
-            LongFunction<Changes> ask = id -> Wire.readChanges(new Decoder(
-                    calls.post(follower, uri + id, MemberCalls.EMPTY, 10_000).await()));
+            LongFunction<Changes> ask =
+                    id -> Wire.readChanges(new Decoder(group.post(calls, follower, uri + id, MemberCalls.EMPTY)));
             await(
                     "the follower has the swap",
                     () -> ask.apply(groupId).changes().getFirst().key().equals("key"));
             assertThatThrownBy(() -> ask.apply(groupId + 1)).hasMessageContaining("503");
         }
-    }
-
-    private static Object field(Object owner, String name) throws ReflectiveOperationException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 }

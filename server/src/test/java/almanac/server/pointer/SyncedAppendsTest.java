@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,10 +118,15 @@ class SyncedAppendsTest {
     void candidateFollowsALeaderWhoseFirstMessageHasEntries(@TempDir Path folder) throws Exception {
         try (PointerGroup group = new PointerGroup(folder, 3, PATIENT);
                 RaftRun run = follower(group);
+                ServerSocket _ = silentVoter(group, 1);
+                ServerSocket _ = silentVoter(group, 2);
                 RaftLink leader = open(group, heartbeat(group))) {
             AppendEntriesRequestProto heartbeat = heartbeat(group);
-            run.standInPlaceOf("p1");
-            assertThat(run.role()).isEqualTo("candidate");
+            // No election ends without this lock.
+            synchronized (PointerGroup.field(run, "division")) {
+                run.standInPlaceOf("p1");
+                assertThat(run.role()).isEqualTo("candidate");
+            }
 
             leader.ask(withEntry(heartbeat.toBuilder().setLeaderTerm(1000).build()));
 
@@ -182,6 +189,10 @@ class SyncedAppendsTest {
             }
             return super.writeLock();
         }
+    }
+
+    private static ServerSocket silentVoter(PointerGroup group, int member) throws IOException {
+        return new ServerSocket(group.node(member).raftPort(), 1, InetAddress.getLoopbackAddress());
     }
 
     private static boolean waitsIn(String method) {
