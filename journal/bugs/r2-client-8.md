@@ -1,7 +1,7 @@
 # A running sync didn't load a refused export once its stray file was deleted
 
 Names: r2-client-8
-State: fixed
+State: open. No fix is known
 
 ## Who found it
 
@@ -17,12 +17,22 @@ The refused listing's marker counted as used, and the README as one of the expor
 
 ## Fix
 
-Only the marker of what was sent counts as used. A README isn't counted as a part. A wider rule brought r2-vlast-1. If parts have gone, the message says so, and names the cure.
+It is only narrowed. Only the marker of what was sent counts as used, and a README isn't counted as a part. If other files have gone, the message says so, and names the cure.
+
+Sync still waits for a new `_SUCCESS` after any other stray file is deleted. So it does if a pass sees a job's old parts beside its new marker, before the job deletes them.
+Each gives the very listings, bytes and refusals of an export whose deletion has begun, and to load that loses rows.
+
+| Way | Why not |
+|---|---|
+| Count only names with a table's ending | It was built, and brought [r2-vlast-1](r2-vlast-1.md) |
+| Count only names that are like the others | `east.csv` and `west.csv` are one export, and so are the mixed names of r2-vlast-1 |
+| Forget a listing that was refused, or the files that the table can't read | A damaged part is refused too. Its deletion would load the rest, which was [r1-vsync-1](r1-vsync-1.md) |
+| Don't count the files of the last export | A job that appends has just those deleted first |
 
 ## Cost
 
-A prefix from which any other file is deleted still waits until `_SUCCESS` is written again. It is the very listing of an export whose deletion has begun.
+None.
 
 ## Test
 
-`SyncWritersTest.exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted`.
+`SyncWritersTest.exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted` holds the README. `exportIsLoadedOnceAStrayFileOfAnyNameIsDeleted` is expected to fail.

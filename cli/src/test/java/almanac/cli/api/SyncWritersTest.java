@@ -211,12 +211,23 @@ class SyncWritersTest extends ApiContract {
 
     @Test
     void exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted() {
+        assertLoadedOnceDeleted("README.txt");
+    }
+
+    /** The same listings are those of an export whose deletion began with a part that was damaged. */
+    @Test
+    @KnownBug("r2-client-8")
+    void exportIsLoadedOnceAStrayFileOfAnyNameIsDeleted() {
+        assertLoadedOnceDeleted("notes.txt");
+    }
+
+    private void assertLoadedOnceDeleted(String stray) {
         replace("", fileOf(1)).ok();
-        s3.put(tenantName + "/README.txt", "hello\n");
+        s3.put(tenantName + "/" + stray, "hello\n");
         export(2);
         Sync running = sync(prefix(), "", new ArrayList<>());
         assertThat(running.once()).isFalse();
-        s3.delete(tenantName + "/README.txt");
+        s3.delete(tenantName + "/" + stray);
         assertThat(running.once()).isTrue();
         assertHolds(2);
     }

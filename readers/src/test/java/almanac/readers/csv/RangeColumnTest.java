@@ -45,6 +45,15 @@ class RangeColumnTest {
         assertThat(scores.doubt()).isNotNull();
     }
 
+    /** The same cells are the network 10.0.0.64/26, which {@code RangeFilesTest} demands to be doubted. */
+    @Test
+    @KnownBug("lone-host-taken-for-a-range")
+    void oneHostIsTakenThoughItsScoreWouldFitAsALength() {
+        scores.add("10.0.0.64", "26", 2);
+
+        assertThat(scores.doubt()).isNull();
+    }
+
     /** The same bytes are the two ends of links between routers. */
     @Test
     @KnownBug("ranges-that-look-like-hosts")
