@@ -25,4 +25,4 @@ Those merges store their rows twice, for as long as the undo lasts.
 
 ## Test
 
-Only the tester's script, on real processes. The project has no test of it, since that needs such a table from 0.2.0 and a race with the cleaner.
+`FrozenFormatsTest.mergeJustAfterTheUpgradeEndsTheEditThatAnOldFilesUndoBringsBack`, on the archive of 0.1.0, whose last upload ended an edit. If a stall lets the cleaner come first, it passes without showing anything.

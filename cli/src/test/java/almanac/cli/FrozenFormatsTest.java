@@ -152,6 +152,27 @@ class FrozenFormatsTest {
                 () -> describe.sendTo(config).reply().path("kept_versions").size() == 1);
     }
 
+    /** The merge comes before the cleaner's first round, which would keep the version before that file. */
+    @Test
+    void mergeJustAfterTheUpgradeEndsTheEditThatAnOldFilesUndoBringsBack() throws Exception {
+        Exchange overwriting = unpack(ARCHIVES.resolve("0.1.0.zip")).past().stream()
+                .filter(exchange -> exchange.request().path().matches(".*/prices/uploads/.*/commit"))
+                .findFirst()
+                .orElseThrow();
+        ClusterConfig config = started();
+        String prices = "/v1/tenants/acme/tables/prices";
+
+        new Exchange.Request("POST", prices + "/merge?on_clash=file", "", "", "sku,name,price\nb,Bread,15\n")
+                .sendTo(config);
+        Exchange undone = new Exchange.Request(
+                        "POST", overwriting.request().path().replace("/commit", "/undo"), "", "", "")
+                .sendTo(config);
+
+        assertThat(undone.status()).as("%s", undone).isEqualTo(200);
+        Exchange row = new Exchange.Request("GET", prices + "/rows?where=sku:b", "", "", "").sendTo(config);
+        assertThat(row.reply().at("/rows/0/price").asString()).as("%s", row).isEqualTo("15");
+    }
+
     private ClusterConfig started() throws Exception {
         ClusterConfig config = movedToFreePorts();
         clusters.add(LocalCluster.open(config.folder()));
