@@ -1,7 +1,7 @@
 # The page found, showed or promised something other than what was stored
 
 Names: web-6, web-8, web-10, web-12, web-13, web-14, page-shows-other-than-stored
-State: open
+State: fixed
 
 ## Who found it
 
@@ -27,11 +27,11 @@ Find also looks the key up. Undo clears the row and saves its earlier edits agai
 A cell that was put back to its exported value kept what an earlier round had saved, since `as_edits` is defined against the exported version. Comparing with the earlier save instead would undo it for anyone who starts
 from a fresh copy of the export. So the preview finds the cells that the same token saved from that export, and that the file has as exported, and asks whether to change them back (`second-round.js`).
 
-Undo could also end the clash of the row's other edits, or save the old value as a new edit, without a word. The API has no write that ends one cell's edit alone. So where Undo can't be exact, it now says what would differ, and writes nothing unless its user agrees. Asking is no fix, so that part stays open: see page-undo-not-exact. The rest, with all the `web-` names, is fixed.
+Undo could also end the clash of the row's other edits, or save the old value as a new edit, without a word. The API has no write that ends one cell's edit alone. So where Undo can't be exact, the page now refuses it, leaves the row's other edits alone, and offers a new edit whose effect it names. That refusal is open as [page-undo-not-exact](page-undo-not-exact.md).
 
 ## Cost
 
-Each save asks a builder which cells are held, and waits up to 10 s for that. The preview of an export reads the history back to its version, which is slow on a very busy table, and after an earlier round sends the file once more.
+Each save asks a builder which cells are held, and waits up to 10 s for that. The preview of an export reads the history back to its version, which is slow on a very busy table.
 Changing rows back is a write of its own. An upload without a preview, or a second round under another token, gets no such question, and keeps the earlier save as the manual says.
 
 ## Test

@@ -1,4 +1,4 @@
-# The page's Undo can't always leave a row's edits as they were
+# The page can't undo every edit
 
 Names: page-undo-not-exact
 State: open
@@ -9,7 +9,8 @@ An independent tester, which is a model. It is the remainder of page-shows-other
 
 ## How it showed
 
-Undo brings the old value back. But it ends the clash of the row's other edits, and forgets what else files had shown of them (r2-client-5). If the row was edited since, holds a put, or no builder answered, it may save the old value as a new edit, or lose the row's deadline. The page says what would differ, and writes nothing unless its user agrees.
+The page says "This can't be undone" if a file has clashed or agreed with the row's earlier edits, or if the row was edited since, holds a put that lacks the cell, or no builder answered.
+It offers a new edit with the old value, and says how that differs: later files won't change the cell, the row's deadline is gone, or the edit counts as newer than the last file.
 
 ## Cause
 
@@ -17,8 +18,9 @@ The API can end all of a row's edits, but not one cell's, and no write brings ba
 
 ## Fix
 
-None was built. Clearing the row and saving its other edits again is exact wherever the API allows it. The rest needs a new kind of edit in the engine, which takes one back with the notes of its places.
+The wrong answers are gone: the page no longer ends the clash or the agreement of another cell's edit ([r2-client-5](r2-client-5.md)), and calls no new edit an undo. The refusal stays.
+An exact undo needs a new kind of edit in the engine, which takes one back with the notes of its places. It was not built.
 
 ## Test
 
-In `held.js`, "keeps the clash of the row's other edit when it undoes its own" is marked `todo`.
+In `held.js`, "holds no cell that was only slipped on, beside a clash" is marked `todo`.

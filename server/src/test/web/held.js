@@ -36,7 +36,7 @@ export function held() {
   /** @param {string} difference that the page must name first */
   async function undoAnyway(difference) {
     await see(difference);
-    await button("Undo it anyway").click();
+    await button("Change it back with a new edit").click();
   }
 
   /**
@@ -144,37 +144,67 @@ export function held() {
     await press("Control+z");
   }
 
-  it("keeps the clash of the row's other edit when it undoes its own", { todo: "page-undo-not-exact" }, async () => {
-    await undoBesideClash();
-    const saved = page.getByText("Saved as version 5").first();
-    await saved.or(button("Undo it anyway")).waitFor();
-    if (await button("Undo it anyway").isVisible()) await button("Undo it anyway").click();
-    await saved.waitFor();
-    assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
-  });
-
-  it("asks before an undo ends the clash of the row's other edit, and writes nothing on Cancel", async () => {
-    await undoBesideClash();
-    await see("clash with the last file ends");
-    await button("Cancel").click();
-    await untilAllIsSent();
-    assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
-  });
-
-  for (const slip of ["gold", "fixed"]) {
-    it(`asks before the undo of a slip over “${slip}” forgets that a file has agreed with an edit`, async () => {
-      await openTable();
-      await colleagueSets("web-1", { team: "fixed" });
-      await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,fixed"));
-      await cell("fixed").waitFor();
-      await typeInto(slip, "slip");
-      await press("Enter");
-      await see("Saved as version 4");
-      await press("Control+z");
-      await undoAnyway("A file has agreed with the row's edits");
-      await see("Saved as version 5");
+  for (const [answer, row] of [
+    ["Change it back with a new edit", "web-1,fixed,gold"],
+    ["Cancel", "web-1,fixed,slip"],
+  ]) {
+    it(`keeps the clash of the row's other edit when an undo gets “${answer}”`, async () => {
+      await undoBesideClash();
+      await button(answer).click();
+      await untilAllIsSent();
+      assert.equal((await storedRows())[0], row);
+      assert.equal((await cluster.call("GET", `${table}/edits?clashes=true`)).edits.length, 1);
     });
   }
+
+  /** @param {string} slip the cell's text */
+  async function undoBesideAgreement(slip) {
+    await openTable();
+    await colleagueSets("web-1", { team: "fixed" });
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,fixed"));
+    await cell("fixed").waitFor();
+    await typeInto(slip, "slip");
+    await press("Enter");
+    await see("Saved as version 4");
+    await press("Control+z");
+  }
+
+  it("lets the row's other edit settle, though a slip beside it was changed back", async () => {
+    await undoBesideAgreement("gold");
+    await button("Change it back with a new edit").click();
+    await see("Saved as version 5");
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,moved"));
+    assert.equal((await storedRows())[0], "web-1,moved,gold");
+  });
+
+  it("asks before an undo forgets that a file has agreed with the cell's earlier edit", async () => {
+    await undoBesideAgreement("fixed");
+    await undoAnyway("A file has agreed with the row's edits");
+    await see("Saved as version 5");
+  });
+
+  it("asks before the undo of a deletion forgets the row's clash", async () => {
+    await openTable();
+    await colleagueSets("web-1", { team: "fixed" });
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core", "web-1,edge"));
+    await page.locator("td.clash").waitFor();
+    await button("Delete web-1").click();
+    await button("Delete").click();
+    await see("Deleted in version 4");
+    await press("Control+z");
+    await undoAnyway("clashed with the last file");
+    await see("Added in version 5");
+    assert.deepEqual(await heldCells(), ["web-1:team"]);
+  });
+
+  it("holds no cell that was only slipped on, beside a clash", { todo: "page-undo-not-exact" }, async () => {
+    await undoBesideClash();
+    const offer = button("Change it back with a new edit");
+    await page.getByText("Saved as version 5").first().or(offer).waitFor();
+    if (await offer.isVisible()) await offer.click();
+    await see("Saved as version 5");
+    assert.deepEqual(await heldCells(), ["web-1:team"]);
+  });
 
   it("asks before an undo puts an earlier edit over a file that has come since", async () => {
     await openTable();

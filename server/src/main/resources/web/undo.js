@@ -1,4 +1,4 @@
-// Takes an edit back as if it had not been made. Where no write can do that exactly, its user is told what will differ, and asked.
+// Takes an edit back as if it had not been made. Where no write can do that exactly, it refuses, and offers a new edit instead.
 
 import { hasCode } from "./api.js";
 import { confirm } from "./dialogs.js";
@@ -12,10 +12,11 @@ const PATIENCE_MILLIS = 10_000;
 
 const STAYS_HELD = "What was there before is saved as a new edit, so later files won't change it until you clear it.";
 const NO_DEADLINE = "The row's edits were to expire, and no longer will.";
-const ENDS_CLASH = "The row's clash with the last file ends, as if you had kept its edits.";
-const ENDS_AGREEMENT = "A file has agreed with the row's edits. That may be forgotten, and its next change be a clash.";
+const ENDS_CLASH = "The row clashed with the last file. What is saved anew doesn't, as if you had kept it.";
+const ENDS_AGREEMENT =
+  "A file has agreed with the row's edits. What is saved anew may not settle, but clash with that file's next change.";
 const MISSES_FILE =
-  "A file has come since. The row's earlier edits count as newer than that file, and don't clash with it.";
+  "A file has come since. What is saved anew counts as newer than that file, and doesn't clash with it.";
 
 /**
  * @typedef {import("./table.js").Table} Table
@@ -68,12 +69,14 @@ export async function heldOf(table, key) {
 export async function undoPatch(table, key, column, value, saved) {
   const { before } = saved;
   const wasHeld = Boolean(before?.columns.includes(column));
-  return undo(table, key, saved, wasHeld, (row, mark, isLatest) => {
+  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld }, (row, mark, isLatest) => {
     if (!before || !row || cellOf(row, column) !== value) return null;
+    const others = mark.columns.filter((name) => name !== column);
+    // Saved anew, they would forget what files have shown of them.
+    if (others.length > 0 && (mark.clash || mark.agrees)) return null;
     if (before.due) return [putUntil({ ...row, [column]: saved.replaced }, before.due)];
     // A clear would end a put, and no patch holds a row's presence again.
     if (wasHeld || mark.put) return null;
-    const others = mark.columns.filter((name) => name !== column);
     if (others.length > 0 || isLatest) return clearBut(row, others);
     // If a file has dropped the row since, a lone clear would remove it. A patch refuses the batch then, and else is ended again.
     return [...clearBut(row, mark.columns), { op: "clear" }];
@@ -89,7 +92,7 @@ export async function undoPatch(table, key, column, value, saved) {
 export function undoDeletion(table, key, deleted) {
   const { before, row } = deleted;
   const wasHeld = Boolean(before?.put) && before?.columns.length === Object.keys(row).length - keyCells(table);
-  return undo(table, key, deleted, wasHeld, (present) => {
+  return undo(table, key, deleted, { wasHeld, endedEdits: Boolean(before?.version) }, (present) => {
     if (!before || present) return null;
     if (before.due) return [putUntil(row, before.due)];
     return before.put ? null : clearBut(row, before.columns);
@@ -105,7 +108,8 @@ export function undoDeletion(table, key, deleted) {
  */
 export function undoAddingBack(table, key, saved) {
   const { before } = saved;
-  return undo(table, key, saved, Boolean(before?.version), () => {
+  const wasHeld = Boolean(before?.version);
+  return undo(table, key, saved, { wasHeld, endedEdits: wasHeld }, () => {
     if (!before?.version) return before && [{ op: "clear" }];
     return [{ op: "delete", expires_in: before.due ? secondsUntil(before.due) : "never" }];
   });
@@ -154,22 +158,23 @@ export async function undoneDeletionText(table, key, version) {
  * @param {Table} table
  * @param {string} key
  * @param {Saved} saved
- * @param {boolean} wasHeld whether edits held all that this one wrote
+ * @param {{wasHeld: boolean, endedEdits: boolean}} reach whether edits held all that this one wrote, and any of it
  * @param {(row: Row | null, mark: EditMark, isLatest: boolean) => Edit[] | null} stepsBack null if there are none
  * @returns {Promise<number | boolean>}
  */
-async function undo(table, key, { version, before }, wasHeld, stepsBack) {
+async function undo(table, key, { version, before }, { wasHeld, endedEdits }, stepsBack) {
   await table.refresh();
   const { description, version: since } = table;
   const [marks, { rows }] = await Promise.all([marksSoon(table, key), table.lookUp([key])]);
   const mark = marks?.get(key);
   const row = description && rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
   const steps = description && mark?.version === version ? stepsBack(row, mark, since === version) : null;
-  const missesFile = Boolean(before?.version) && (description?.replaced_at ?? 0) > version;
-  const forgotten = [before?.agrees && ENDS_AGREEMENT, missesFile && MISSES_FILE];
+  const missesFile = (description?.replaced_at ?? 0) > version;
+  const forgotten = endedEdits
+    ? [before?.clash && ENDS_CLASH, before?.agrees && ENDS_AGREEMENT, missesFile && MISSES_FILE]
+    : [];
   if (steps) {
-    const endsClash = before?.clash || (mark?.clash && steps.at(-1)?.op !== "clear");
-    if (!(await acceptsAll(table, [endsClash && ENDS_CLASH, ...forgotten]))) return false;
+    if (!(await acceptsAll(table, forgotten))) return false;
     const edits = steps.map((step, at) => ({ ...step, key, ...(at === 0 && { unchanged_since: since }) }));
     try {
       return await table.commit("POST", "/edits", { body: { edits } });
@@ -178,12 +183,7 @@ async function undo(table, key, { version, before }, wasHeld, stepsBack) {
         throw error;
     }
   }
-  return acceptsAll(table, [
-    !wasHeld && STAYS_HELD,
-    Boolean(before?.due) && NO_DEADLINE,
-    before?.clash && !mark?.clash && ENDS_CLASH,
-    ...forgotten,
-  ]);
+  return acceptsAll(table, [!wasHeld && STAYS_HELD, Boolean(before?.due) && NO_DEADLINE, ...forgotten]);
 }
 
 /**
@@ -192,6 +192,6 @@ async function undo(table, key, { version, before }, wasHeld, stepsBack) {
  */
 async function acceptsAll(table, differences) {
   const told = differences.filter(Boolean);
-  const question = { title: "This can't be undone exactly", table, accept: "Undo it anyway" };
+  const question = { title: "This can't be undone", table, accept: "Change it back with a new edit" };
   return told.length === 0 || confirm(question, () => told.map((text) => paragraph(text)));
 }
