@@ -17,7 +17,7 @@ To find cells that were changed back, the page previewed the file as a whole rep
 
 ## Fix
 
-If the preview's samples are all of the file's changes, the page works from those, and sends nothing more. Otherwise the second preview declares the present version as its base, which any token may. If a rule or a guard refuses that, the file is saved all the same, after a warning: see second-round-not-compared.
+The page works from the preview's own list of changes, and sends nothing more: see [second-round-not-compared](second-round-not-compared.md).
 
 ## Cost
 

@@ -1,7 +1,7 @@
-# A merge's part is refused if its last cell ends with a backslash
+# A merge's part was refused if its last cell ended with a backslash
 
 Names: r2-vlast-4
-State: open
+State: fixed
 
 ## Who found it
 
@@ -13,11 +13,11 @@ Java's `putPart` said that a whole stream stopped inside a line, though the uplo
 
 ## Cause
 
-The fix of r2-vsync-3. `Upload.guarded` doesn't know the upload's dialect, and assumes that it may escape.
+The fix of r2-vsync-3. `Upload.guarded` didn't know the upload's dialect, and assumed that it may escape.
 
 ## Fix
 
-None was tried. That fix stays, since the bug that it ends stored half a cell.
+Another model added `escapes` to an upload's status, and the client goes by that. So a handle that was made from an id is right too.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None yet.
+`ClientOnClusterTest.streamWhoseLastCellEndsWithABackslashIsAWholePartOfAMergeWithoutEscapes`. The test before it demands the refusal where the upload has escapes.

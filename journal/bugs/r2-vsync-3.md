@@ -21,7 +21,7 @@ The command line looks at the text after its escapes are resolved. The Java clie
 
 ## Cost
 
-A part from `Csv.of(opener)` whose last cell ends in a backslash is refused whatever the upload's options, which its handle doesn't know. `Csv.ofWhole` passes.
+None. It first brought [r2-vlast-4](r2-vlast-4.md).
 
 ## Test
 

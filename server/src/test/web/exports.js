@@ -147,25 +147,37 @@ export function returnedExports() {
     });
   }
 
-  for (const [access, changes, hasRule, told] of /** @type {const} */ ([
-    ["edit", 1, true, "Did you change 1 row back?"],
-    ["edit", 12, false, "Did you change 1 row back?"],
-    ["write", 12, false, "Did you change 1 row back?"],
-    ["write", 12, true, "keeps what was saved"],
+  for (const [access, changes, hasRule] of /** @type {const} */ ([
+    ["edit", 1, true],
+    ["edit", 12, false],
+    ["write", 12, false],
+    ["write", 12, true],
   ])) {
     it(`saves a second round of ${changes} changes with ${access} access${hasRule ? ", beside a broken rule" : ""}`, async () => {
       await secondRound(access, changes, hasRule);
-      await see(told);
-      if (told.endsWith("?")) await button("No, keep what was saved").click();
+      await see("Did you change 1 row back?");
+      await button("No, keep what was saved").click();
       await commit().click();
       await see("Saved the changes as version 3");
     });
   }
 
-  it("asks about a large second round beside a broken rule", { todo: "second-round-not-compared" }, async () => {
-    await secondRound("write", 12, true);
-    await commit().or(button("No, keep what was saved")).waitFor();
-    assert.equal(await button("No, keep what was saved").count(), 1);
+  it("changes back just one cell of a large first round, whatever the spelling of its keys", async () => {
+    const rows = (/** @type {string} */ cells) =>
+      Array.from({ length: 1100 }, (_, at) => `Web-${at},${cells}\n`).join("");
+    await cluster.call("POST", `${table}/replace?match=ignore_case`, `host,team,tier\n${rows("core,gold")}`);
+    await visit(`#/tenants/acme/${name}`, writeToken);
+    const first = `host,team,tier\n${rows("edge,tin")}`;
+    await dropChanged(first);
+    await commit().click();
+    await see("Saved the changes as version 2");
+    await dropChanged(first.replace("Web-7,edge", "Web-7,core"));
+    await see("Did you change 1 row back?");
+    await button("Yes, change them back now").click();
+    await commit().click();
+    await see("Saved the changes as version 4");
+    const { rows: found } = await cluster.call("GET", `${table}/rows?where=team:core`);
+    assert.deepEqual(found, [{ host: "Web-7", team: "core", tier: "tin" }]);
   });
 
   /**

@@ -16,7 +16,7 @@ import { guardAgainstLeaving } from "./leaving.js";
 import { uploadTakenBack, versionInName } from "./own-export.js";
 import { createRef } from "./preact.js";
 import { undoUpload } from "./restore.js";
-import { changeBack, changedBack, secondRoundQuestion, uncomparedWarning } from "./second-round.js";
+import { changeBack, changedBack, secondRoundQuestion } from "./second-round.js";
 import { drawNow, State } from "./store.js";
 import { unlessAborted } from "./timing.js";
 import { toastError, toastFrom } from "./toasts.js";
@@ -241,7 +241,7 @@ export class FileUpload extends State {
       back:
         options.as_edits &&
         preview.version > preview.base &&
-        (await unlessAborted(changedBack(table, this.file, options, preview, cancelled), cancelled)),
+        (await unlessAborted(changedBack(table, preview, cancelled), cancelled)),
       takenBack: await unlessAborted(
         uploadTakenBack(table, preview).catch(() => undefined),
         cancelled,
@@ -285,7 +285,6 @@ export class FileUpload extends State {
             this.#start();
           }),
         ),
-      back === "unknown" && uncomparedWarning(),
       !options.as_edits && report.expiryWarning(table),
       report.readingNotes(preview),
       report.laterChangesNote(preview),
@@ -300,10 +299,9 @@ export class FileUpload extends State {
     const no = () => {
       this.stage = previewStage;
     };
-    this.stage =
-      back && back !== "unknown"
-        ? () => secondRoundQuestion(back.changes, { yes: () => this.#changeBack(back), no })
-        : previewStage;
+    this.stage = back
+      ? () => secondRoundQuestion(back.changes, { yes: () => this.#changeBack(back), no })
+      : previewStage;
   }
 
   /** @param {Parameters<typeof changeBack>[1]} found */

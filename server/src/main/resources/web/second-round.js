@@ -1,27 +1,15 @@
 // An export that is saved as edits a second time. A cell that has its exported value counts as untouched, so one that
 // its user has changed back would keep the first round's value. Only they know which they meant.
 
-import { hasCode } from "./api.js";
 import { changesTable, differs } from "./changes.js";
 import { actions, button, notice, paragraph, remark } from "./dom.js";
 import { listFates } from "./edits-report.js";
 import { cellOf, cellsOf, count, number } from "./format.js";
 import { app } from "./store.js";
-import { runUpload } from "./upload-run.js";
 
 const PAGE_ITEMS = 1000;
 const KEYS_PER_LOOKUP = 100;
 const MAX_SHOWN = 20;
-
-/** These judge a whole file, though only its changes are saved. */
-const OF_WHOLE_FILES = [
-  "rule_violation",
-  "too_few_rows",
-  "too_many_removed",
-  "empty_upload",
-  "schema_mismatch",
-  "conflict",
-];
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -49,50 +37,48 @@ async function earlierRounds(table, base, cancelled) {
 }
 
 /**
- * The edited rows in which the file differs from the table. Only a preview in which the file wins lists them all, and it
- * wins if it is declared to be made from the present version.
+ * The file's rows, by key, where both it and the table differ from the export.
  * @param {Table} table
- * @param {File} file
- * @param {Query} options
+ * @param {Preview} preview
  * @param {AbortSignal} cancelled
  */
-async function contradicted(table, file, options, cancelled) {
-  const asWhole = { as_edits: null, base: table.version, on_conflict: "rebase", dry_run: true };
-  const unguarded = { overwrite_edits: true, allow_shrink: true, allow_empty: true, allow_schema_change: true };
-  const dryRun = { ...options, ...asWhole, ...(app.grant?.access !== "edit" && unguarded) };
-  const { upload, base: version } = await runUpload(table, file, dryRun, () => {}, cancelled);
-  /** @type {RowChange[]} */
-  const rows = [];
+async function changedByBoth(table, { upload }, cancelled) {
+  /** @type {Map<string, Row | null>} */
+  const rows = new Map();
   /** @type {string | null} */
   let cursor = null;
   do {
+    cancelled.throwIfAborted();
     const page = await listFates(table, upload, cursor, PAGE_ITEMS);
-    rows.push(...page.edits.filter(({ kind }) => kind === "overwritten"));
+    for (const { key, after } of page.edits) rows.set(key, after);
     cursor = page.next_cursor;
   } while (cursor);
-  return { version, rows };
+  return rows;
 }
 
 /**
- * The same for the rows that those rounds saved, from a preview that shows all of the file's changes.
+ * The rows that those rounds saved, from the table's to the file's.
  * @param {Table} table
  * @param {number[]} rounds
  * @param {Preview} preview
+ * @param {AbortSignal} cancelled
  */
-async function sampled(table, rounds, { base, version, samples }) {
+async function savedRows(table, rounds, preview, cancelled) {
+  const { base, version } = preview;
+  const changed = await changedByBoth(table, preview, cancelled);
   /** @type {Set<string>} */
   const saved = new Set();
   for (const round of rounds) for (const { key } of await table.changesIn(round)) saved.add(key);
-  const changed = new Map(samples.map(({ key, after }) => [key, after]));
   /** @type {RowChange[]} */
   const rows = [];
   for (const left = [...saved]; left.length > 0; ) {
+    cancelled.throwIfAborted();
     const keys = left.splice(0, KEYS_PER_LOOKUP);
     const [present, exported] = await Promise.all([version, base].map((at) => table.rowsAt(at, keys)));
     for (const [at, key] of keys.entries())
       rows.push({ key, before: present[at], after: changed.has(key) ? (changed.get(key) ?? null) : exported[at] });
   }
-  return { version, rows };
+  return rows.filter(({ before, after }) => differs(before, after));
 }
 
 /**
@@ -117,24 +103,15 @@ function takenBack({ key, before, after }, exported, was, became) {
 
 /**
  * @param {Table} table
- * @param {File} file
- * @param {Query} options those that save it as edits
  * @param {Preview} preview
  * @param {AbortSignal} cancelled
- * @returns {Promise<{version: number, changes: RowChange[]} | "unknown" | null>} null if it has nothing as it was before an earlier round
+ * @returns {Promise<{version: number, changes: RowChange[]} | null>} null if it has nothing as it was before an earlier round
  */
-export async function changedBack(table, file, options, preview, cancelled) {
-  const base = Number(options.base);
+export async function changedBack(table, preview, cancelled) {
+  const { base, version } = preview;
   const rounds = await earlierRounds(table, base, cancelled);
   if (rounds.length === 0) return null;
-  const compared =
-    preview.samples.length === preview.added + preview.changed + preview.removed
-      ? await sampled(table, rounds, preview)
-      : await contradicted(table, file, options, cancelled).catch((error) => {
-          if (!OF_WHOLE_FILES.some((code) => hasCode(error, code))) throw error;
-        });
-  if (!compared) return "unknown";
-  const { version, rows } = compared;
+  const rows = await savedRows(table, rounds, preview, cancelled);
   const changes = [];
   for (let start = 0; start < rows.length; start += KEYS_PER_LOOKUP) {
     cancelled.throwIfAborted();
@@ -180,14 +157,6 @@ export async function changeBack(table, { version, changes }) {
     await table.commit("POST", "/edits", { body: { edits } });
   }
   return true;
-}
-
-export function uncomparedWarning() {
-  return notice(
-    "warn",
-    "Changes to this export were saved before",
-    paragraph("A cell that you have changed back keeps what was saved. Change such cells in a new export."),
-  );
 }
 
 /**

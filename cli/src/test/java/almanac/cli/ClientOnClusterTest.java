@@ -237,7 +237,23 @@ class ClientOnClusterTest {
         Csv escaped = Csv.of(() -> new ByteArrayInputStream("sku,price\r\nb,1\\\r\n".getBytes(StandardCharsets.UTF_8)));
         assertThat(refusal(() -> table.merge(escaped, UploadOptions.DEFAULT.backslashEscapes(true))))
                 .isEqualTo("file_unreadable");
+        Upload escaping = table.openMerge(UploadOptions.DEFAULT.backslashEscapes(true));
+        assertThat(refusal(() -> table.upload(escaping.id()).putPart(1, escaped)))
+                .isEqualTo("file_unreadable");
         assertThat(table.merge(Csv.ofWhole(cut)).version()).isEqualTo(version + 1);
+    }
+
+    @Test
+    void streamWhoseLastCellEndsWithABackslashIsAWholePartOfAMergeWithoutEscapes() {
+        Table table = prices("folders");
+        Upload upload = table.upload(table.openMerge(UploadOptions.DEFAULT).id());
+
+        upload.putPart(
+                1,
+                Csv.of(() -> new ByteArrayInputStream("sku,price\nb,C:\\data\\\n".getBytes(StandardCharsets.UTF_8))));
+        upload.commit(1);
+
+        assertThat(table.rows(Paging.FIRST).all().map(row -> row.get("price"))).contains("C:\\data\\");
     }
 
     @Test

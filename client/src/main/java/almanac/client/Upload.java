@@ -80,7 +80,7 @@ public final class Upload {
     private Csv guarded(Csv stream) {
         UploadStatus status = status();
         if (status.trustsItsParts() && status.merges()) {
-            return table.guardedForMerge(stream, /* mayEscape= */ true);
+            return table.guardedForMerge(stream, status.hasBackslashEscapes());
         }
         if (status.trustsItsParts() && status.base() > 0) {
             table.refuseStreamIfExists();

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** An edited row that an upload met. */
 public record UploadEdit(JsonTree json) implements Reply {
-    /** Whether the edit was rebased, kept or overwritten, or clashed or settled. */
+    /** Whether the edit was rebased, kept or overwritten, or clashed or settled. A dry run of {@code asEdits} has only {@code changed}. */
     public String kind() {
         return json.required("kind").asString();
     }

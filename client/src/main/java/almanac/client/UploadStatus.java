@@ -23,6 +23,10 @@ public record UploadStatus(JsonTree json) implements Reply {
         return json.path("merges").asBoolean(false);
     }
 
+    boolean hasBackslashEscapes() {
+        return json.path("escapes").asBoolean(false);
+    }
+
     /** The numbers of the parts that are durable. */
     public List<Integer> parts() {
         return Json.list(json.path("parts"), JsonTree::asInt);

@@ -2,10 +2,12 @@ package almanac.engine.protocol;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
+import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.SkippedLines;
@@ -24,6 +26,7 @@ import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,21 +73,41 @@ public record ChangedExport(
 
     /** Those of the table's next version. Throws the refusal, if there is one. */
     public Run entries(Node node, Upload upload, Table table, EditTags tags, Lane lane) {
+        return run(editing(node, upload, table, tags), lane);
+    }
+
+    /** The end of a dry run, whose report has the changed rows that the table has changed too. Throws the refusal, if there is one. */
+    public Outcome.Ended tryOn(
+            Node node, Upload upload, Table table, Supplier<ObjectWriter> objects, @Nullable String digest) {
+        HandEditing editing = editing(node, upload, table, new EditTags(node, EditPolicy.UNSET, false));
+        run(editing, Lane.BULK);
+        Run report = editing.report(objects);
+        Outcome.Ended end = end(upload, table, digest);
+        return report.isEmpty()
+                ? end
+                : new Outcome.Ended(
+                        end.upload(), end.state(), end.base(), end.result(), null, digest, schema, List.of(report));
+    }
+
+    private HandEditing editing(Node node, Upload upload, Table table, EditTags tags) {
         upload.checks().check(table);
         if (!table.schema().hasKeyOf(schema)) {
             throw UploadChecks.conflict(table, "The table has another key column by now. Export it again.");
         }
+        return new HandEditing(
+                node,
+                upload.table(),
+                table,
+                upload.base(),
+                edits,
+                upload.columns().rules(table),
+                tags,
+                upload.request());
+    }
+
+    private Run run(HandEditing editing, Lane lane) {
         try {
-            return new HandEditing(
-                            node,
-                            upload.table(),
-                            table,
-                            upload.base(),
-                            edits,
-                            upload.columns().rules(table),
-                            tags,
-                            upload.request())
-                    .run(lane);
+            return editing.run(lane);
         } catch (AlmanacException e) {
             throw e.code() != ErrorCode.CONFLICT
                     ? e

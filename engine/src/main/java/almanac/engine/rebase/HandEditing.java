@@ -13,6 +13,8 @@ import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.history.RunWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
@@ -27,6 +29,7 @@ import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
+import almanac.format.rule.Fate;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,7 @@ public final class HandEditing {
     private final int[] sources;
 
     private final RunBuffer entries = new RunBuffer();
+    private final Map<Key, HandEdits.Change> overtaken = new TreeMap<>();
     private final List<String> named = new ArrayList<>();
     private final List<Map<String, Object>> listed = new ArrayList<>();
     private long entryBytes;
@@ -145,6 +150,23 @@ public final class HandEditing {
         return node.compute(entries::toRun);
     }
 
+    /** After {@link #run}, the changes whose rows are no longer as at the base, as a report whose rows are in no count. */
+    public Run report(Supplier<ObjectWriter> objects) {
+        int cells = edits.columns().size();
+        RunWriter report = new RunWriter(node, objects, table.hash(), 0);
+        RunBuffer all = node.compute(() -> {
+            RunBuffer fates = new RunBuffer();
+            overtaken.forEach((key, change) -> {
+                Row before = Row.decode(change.before(), cells);
+                Row after = Row.decode(change.after(), cells);
+                fates.add(key, new Fate(false, false, false, false, false, before, after).encode());
+            });
+            return fates;
+        });
+        report.add(0, all);
+        return report.finish();
+    }
+
     private Found find(LayerReader reader, List<Key> keys, LaterEdits laterEdits, Lane lane) {
         Map<Key, Value> held = reader.find(Run.layers(table.snapshot().edits()), keys, lane);
         Map<Key, byte[]> file = node.fileRows().find(reader, FileRows.Source.of(name, table), keys, lane);
@@ -194,6 +216,9 @@ public final class HandEditing {
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
+        if (!Objects.equals(now, before)) {
+            overtaken.put(key, change);
+        }
         if (now != null && after == null) {
             edited.forgetOverwrittenPut(now);
         }

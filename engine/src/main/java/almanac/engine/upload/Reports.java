@@ -8,6 +8,7 @@ import almanac.engine.history.PageCost;
 import almanac.engine.history.Scans;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.RuleOptions;
 import almanac.engine.rebase.Relisting;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
@@ -38,7 +39,7 @@ record Reports(Node node, History history, TableName name, Outcome.Ended end, Sc
                 node.table(name).hash(),
                 fromHash,
                 PageCost.ofRowPairs(charge, schema, layers, limit),
-                at -> nextCounted(at) && (rest == null || !rest.covers(at.hash())),
+                at -> nextListed(at) && (rest == null || !rest.covers(at.hash())),
                 at -> new UploadLog.ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
                 Page::cursor);
         // A scan that runs out of reads may have gone past the stored rows' end.
@@ -62,7 +63,10 @@ record Reports(Node node, History history, TableName name, Outcome.Ended end, Sc
                 page.next());
     }
 
-    private static boolean nextCounted(MergeCursor at) {
+    private boolean nextListed(MergeCursor at) {
+        if (end.result() != null && end.result().mode() == RuleOptions.Mode.EDITS) {
+            return at.next();
+        }
         while (at.next()) {
             if (Fate.decode(at.value()).isCounted()) {
                 return true;

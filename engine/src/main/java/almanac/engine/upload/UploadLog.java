@@ -25,6 +25,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
+import almanac.engine.port.CsvLayout;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
@@ -96,6 +97,7 @@ public final class UploadLog {
                     end.base(),
                     /* trustsParts= */ false,
                     /* merges= */ false,
+                    /* escapes= */ false,
                     List.of(),
                     UploadStatus.Work.NONE,
                     end);
@@ -106,12 +108,14 @@ public final class UploadLog {
         if (work.files() > 0) {
             state = work.filesDone() < work.files() ? Upload.State.BUILDING : Upload.State.STAGING;
         }
+        CsvLayout layout = upload.options().layout();
         return new UploadStatus(
                 id,
                 state,
                 upload.base(),
                 upload.plan().commits() && upload.options().ruleOptions().expectRows() == null,
                 upload.plan() instanceof UploadPlan.Merge,
+                layout != null && Boolean.TRUE.equals(layout.backslashes()),
                 List.copyOf(Part.sizes(node.catalog(), id).keySet()),
                 work,
                 null);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts the numbers of the parts that are saved, until it ends
  * @param trustsParts whether it is open, and would commit parts that were cut short
  * @param merges whether it is open, and a merge
+ * @param escapes whether it is open, and a backslash in its parts escapes the next character
  * @param end once it has ended
  */
 public record UploadStatus(
@@ -19,6 +20,7 @@ public record UploadStatus(
         long base,
         boolean trustsParts,
         boolean merges,
+        boolean escapes,
         List<Integer> parts,
         Work work,
         Outcome.@Nullable Ended end) {

@@ -12,15 +12,12 @@ import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
-import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
-import almanac.engine.history.EditTags;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
@@ -367,9 +364,7 @@ final class UploadWorkflow {
             return workshop.writes()
                     .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
         }
-        Table table = checkedTable();
-        export.entries(node, upload, table, new EditTags(node, EditPolicy.UNSET, false), ObjectStore.Lane.BULK);
-        return close(export.end(upload, table, digest));
+        return close(export.tryOn(node, upload, checkedTable(), objects::writer, digest));
     }
 
     /** Ends the upload because of a problem, unless it has ended otherwise. */

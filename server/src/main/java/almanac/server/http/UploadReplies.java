@@ -104,6 +104,7 @@ final class UploadReplies {
         Map<String, Object> reply = state(status.upload(), status.state(), status.base());
         reply.put("parts", status.parts());
         reply.put("merges", status.merges());
+        reply.put("escapes", status.escapes());
         reply.put("trusts_parts", status.trustsParts());
         reply.put(
                 "progress",
@@ -149,7 +150,7 @@ final class UploadReplies {
         return Reply.json(state(end.upload(), end.state(), end.base()));
     }
 
-    /** A row is listed once for each count that it is in. */
+    /** A row is listed once for each count that it is in. Only a dry run of {@code as_edits} lists rows that are in none. */
     static Page<Map<String, Object>> edits(Page<UploadLog.ReportedRow> page) {
         List<Map<String, Object>> edits = new ArrayList<>();
         for (UploadLog.ReportedRow row : page.items()) {
@@ -167,6 +168,9 @@ final class UploadReplies {
             }
             if (row.fate().settled()) {
                 edits.add(edit("settled", row));
+            }
+            if (!row.fate().isCounted()) {
+                edits.add(edit("changed", row));
             }
         }
         return new Page<>(edits, page.next());
