@@ -244,6 +244,7 @@ class GuardHeadersTest extends ApiContract {
             via("serve-2").get(own + "cursor=" + cursor).ok();
             http.get(own + "cursor=" + cursor.substring(1)).fails(400, "invalid_request");
             http.get(table + "/edits?clashes=true&cursor=" + cursor).fails(400, "invalid_request");
+            http.get(tenant + "/tables?dropped=true&cursor=" + cursor).fails(400, "invalid_request");
             listings.stream()
                     .filter(other -> !other.equals(own))
                     .forEach(other -> http.get(other + "cursor=" + cursor).fails(400, "invalid_request"));

@@ -164,6 +164,16 @@ class RespTest extends ApiContract {
     }
 
     @Test
+    void authThatFailsInAnyWayLeavesNoToken() throws IOException {
+        String lookup = "\r\nLOOKUP " + prices + " 0 a\r\n";
+        for (String failing :
+                List.of("AUTH", "AUTH a b c", "HELLO 3 AUTH a", "HELLO 4 AUTH a b", "MULTI\r\nAUTH a\r\nDISCARD")) {
+            assertThat(repliesTo(failing + lookup)).as(failing).contains("-UNAUTHORIZED ");
+        }
+        assertThat(repliesTo("HELLO 2 SETNAME auth" + lookup)).doesNotContain("-UNAUTHORIZED ");
+    }
+
+    @Test
     void errorsHaveTheirCodesAndRevokingEndsAnOpenConnectionsRights() throws IOException {
         JsonNode issued = admin.post(tenant + "/tokens", "{'access':'read'}").ok();
         String lookup = "LOOKUP " + prices + " 0 a\r\n";

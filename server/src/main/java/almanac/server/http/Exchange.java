@@ -178,8 +178,9 @@ final class Exchange {
 
     private Cursors cursors() {
         RowQuery query = ExportSelection.queryOf(options);
-        return new Cursors(
-                decodedPath() + " " + options.flag("clashes", false) + (query.equals(RowQuery.ALL) ? "" : query));
+        return new Cursors(decodedPath() + " " + options.flag("clashes", false)
+                + (query.equals(RowQuery.ALL) ? "" : query) + (options.flag("dropped", false) ? " dropped" : "")
+                + (options.flag("all", false) ? " all" : ""));
     }
 
     private List<String> decodedPath() {

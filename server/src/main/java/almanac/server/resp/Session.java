@@ -157,6 +157,10 @@ final class Session {
     @Nullable
     Later execute(RespParser command) {
         String name = command.text(0).toUpperCase(Locale.ROOT);
+        if (name.equals("AUTH") || (name.equals("HELLO") && hasAuth(command))) {
+            // An attempt that fails, for whatever reason, must not leave the earlier token.
+            grant = null;
+        }
         if (name.equals("QUIT")) {
             quit = true;
             out.status("OK");
@@ -252,7 +256,15 @@ final class Session {
         }
     }
 
-    /** A failed attempt leaves the connection without a token, not with its earlier one. */
+    private static boolean hasAuth(RespParser hello) {
+        for (int index = 1; index < hello.count(); index += hello.is(index, "SETNAME") ? 2 : 1) {
+            if (hello.is(index, "AUTH")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private @Nullable Later authenticate(String token, Runnable reply) {
         grant = engine.tokens().recognize(token);
         if (grant != null) {
