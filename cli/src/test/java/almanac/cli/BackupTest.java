@@ -406,6 +406,9 @@ class BackupTest {
         almanac.run("recover saved --dir new").expect(Exit.FAILED);
         assertThat(key.resolveSibling("ca.pem")).doesNotExist();
         Files.delete(key);
+        for (String start : List.of("up --dir new", "node --cluster new/cluster.json --id node-1")) {
+            assertThat(almanac.run(start).expect(Exit.FAILED).err()).contains("has not finished");
+        }
 
         assertThat(almanac.ok("recover saved --dir new").err()).contains("The CA is new");
         assertThat(almanac.ok("export acme/prices --dir new").out().lines()).containsExactly("sku,price", "jug,12");

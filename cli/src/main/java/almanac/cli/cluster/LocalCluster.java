@@ -10,6 +10,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
 import almanac.server.config.SavedMembers;
 import almanac.server.config.TlsFiles;
+import almanac.server.config.Unfinished;
 import almanac.server.node.NodeFolder;
 import almanac.server.pointer.PointerService;
 import java.io.File;
@@ -91,12 +92,12 @@ public final class LocalCluster {
         return ClusterFiles.read(config.folder().resolve(ClusterConfig.FILE));
     }
 
-    /** Takes a node that has left the cluster out of cluster.json. It may be the last seed, so the members that the file lacks are added. */
+    /** Takes a node that has left the cluster out of cluster.json. It may be the last seed, so the members that the file lacks are added, unless they are leaving too. */
     void forget(String id, @Nullable Membership members) throws IOException {
         ClusterConfig file = readFile();
         ClusterConfig next = file;
         for (NodeConfig member : file.under(members).nodes()) {
-            if (file.named(List.of(member.id())).isEmpty()) {
+            if (file.named(List.of(member.id())).isEmpty() && members != null && members.isRemaining(member.id())) {
                 next = next.plus(member);
             }
         }
@@ -121,6 +122,7 @@ public final class LocalCluster {
     /** Starts the nodes that are not running, waits until all are ready, and returns how many it started. */
     public int up() throws IOException, InterruptedException {
         try (FileChannel _ = takeTurn()) {
+            Unfinished.requireRenewed(config);
             List<NodeConfig> stopped = requireFreePorts();
             for (NodeConfig node : stopped) {
                 launch(node);

@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -22,6 +23,24 @@ class SeedsInAFolderTest {
 
         assertThat(LocalCluster.open(dir).isOnThisMachine()).isTrue();
         assertThat(LocalCluster.open(dir).isDown()).isTrue();
+    }
+
+    @Test
+    void endOfASecondRemovalDoesNotBringTheFirstBack(@TempDir Path dir) throws IOException {
+        List<NodeConfig> nodes =
+                List.of(node("a", "127.0.0.1", 10), node("b", "127.0.0.1", 20), node("stays", "127.0.0.1", 30));
+        ClusterConfig file = new ClusterConfig(dir, nodes, Map.of());
+        file.write();
+        List<Membership.Entry> entries = nodes.stream()
+                .map(NodeConfig::entry)
+                .map(entry -> entry.id().equals("stays") ? entry : entry.in(Membership.State.LEAVING))
+                .toList();
+        Membership members = new Membership(1, entries, List.of("stays"), file.stores(), List.of());
+
+        LocalCluster.open(dir).forget("a", members);
+        LocalCluster.open(dir).forget("b", members);
+
+        assertThat(LocalCluster.open(dir).config().nodes()).map(NodeConfig::id).containsExactly("stays");
     }
 
     private static NodeConfig node(String id, String host, int port) {

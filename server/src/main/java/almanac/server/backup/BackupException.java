@@ -22,6 +22,14 @@ public sealed class BackupException extends RuntimeException {
         }
     }
 
+    static final class OfLaterRelease extends BackupException {
+        private static final long serialVersionUID = 1L;
+
+        OfLaterRelease(String file, int format) {
+            super(file + " has format " + format + "; use the release that wrote it");
+        }
+    }
+
     BackupException(String message) {
         super(message);
     }

@@ -117,6 +117,7 @@ final class BackupFile {
     static final class Reader implements Closeable {
         private final String file;
         private final DataInputStream in;
+        private final int format;
         private final Header header;
 
         /** It closes the stream. {@code file} is for messages. */
@@ -124,6 +125,7 @@ final class BackupFile {
             this.file = file;
             this.in = new DataInputStream(new BufferedInputStream(bytes, 1 << 16));
             try {
+                this.format = readFormat();
                 this.header = readHeader();
             } catch (IOException | RuntimeException e) {
                 in.close();
@@ -135,6 +137,10 @@ final class BackupFile {
             return header;
         }
 
+        boolean isOfEarlierRelease() {
+            return format < FORMAT_VERSION;
+        }
+
         String location() {
             return file;
         }
@@ -144,15 +150,19 @@ final class BackupFile {
             return LongStream.range(0, header.tables()).mapToObj(_ -> SavedTable.decode(frame()));
         }
 
-        private Header readHeader() throws IOException {
+        private int readFormat() throws IOException {
             ByteBuffer start = ByteBuffer.wrap(in.readNBytes(Long.BYTES + Integer.BYTES));
             if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
                 throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
             }
-            int format = start.getInt();
-            if (format < 1 || format > FORMAT_VERSION) {
-                throw new BackupException(file + " has format " + format + "; use the release that wrote it");
+            int number = start.getInt();
+            if (number < 1 || number > FORMAT_VERSION) {
+                throw new BackupException.OfLaterRelease(file, number);
             }
+            return number;
+        }
+
+        private Header readHeader() {
             try {
                 byte[] frame = frame();
                 Header read = Cbor.decode(frame, 0, Header.class);

@@ -22,6 +22,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A folder of backups, which share their large files. A file gets its name only once it is whole and synced, and a
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  * 20270105T120000.000Z.backup                a {@link BackupFile}
  * 20270105T120000.000Z-CHAIN-7.backup        the same, as a {@link Link} of a chain
  * steps/20270105T120002.000Z-CHAIN-8.step    what changed since point 7
- * 20270105T120000.000Z-ID-rescued.backup     the last state of damaged tables: see {@link Rescues}
+ * 20270105T120000.000Z-ID-LINE-rescued.backup the last state of damaged tables: see {@link Rescues}
  * objects/                                   data files and large runs
  * intents/                                   in a bucket, the {@link Intents} of requests that have had no answer
  * recovered-at-VERSION                       an empty note of each recovery from this folder
@@ -46,6 +48,7 @@ record BackupFolder(Vault vault) {
     /** The folder itself is the last. */
     static final List<String> FOLDERS = List.of(OBJECTS, Link.STEPS, "");
 
+    private static final Logger LOG = LoggerFactory.getLogger(BackupFolder.class);
     private static final Pattern OBJECT = Pattern.compile(OBJECTS + "(base|run)(-[0-9a-f]{16}){2}-[0-9a-f]{8}");
     private static final String RECOVERED = "recovered-at-";
 
@@ -119,6 +122,12 @@ record BackupFolder(Vault vault) {
         }
     }
 
+    boolean isOfEarlierRelease(String name) throws IOException {
+        try (BackupFile.Reader reader = open(name)) {
+            return reader.isOfEarlierRelease();
+        }
+    }
+
     /** Publishes a backup's own file, once it has been read back and the names of its objects are safe. It may be tried again. */
     void complete(Path draft, String name) throws IOException {
         if (!Files.notExists(draft)) {
@@ -187,9 +196,13 @@ record BackupFolder(Vault vault) {
                 .orElse(0);
     }
 
-    /** A backup on a read-only disk can be recovered too, and then only the clock keeps two recoveries apart. */
-    void noteRecovery(long version) throws IOException {
-        vault.note(RECOVERED + version);
+    /** A backup on a read-only or full disk can be recovered too, and then only the clock keeps two recoveries apart. */
+    void noteRecovery(long version) {
+        try {
+            vault.note(RECOVERED + version);
+        } catch (IOException e) {
+            LOG.warn("This recovery leaves no note, so give the next one --above-version: {}", e.getMessage());
+        }
     }
 
     /** Reads all of a full backup or a step. */

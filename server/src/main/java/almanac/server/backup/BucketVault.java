@@ -18,12 +18,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A prefix in a bucket. */
 final class BucketVault implements Vault {
-    private static final Logger LOG = LoggerFactory.getLogger(BucketVault.class);
 
     private final Bucket bucket;
     private final Intents intents;
@@ -169,12 +166,8 @@ final class BucketVault implements Vault {
     }
 
     @Override
-    public void note(String name) {
-        try {
-            bucket.write(name, new byte[0]);
-        } catch (IOException e) {
-            LOG.warn("This recovery leaves no note, so give the next one --above-version: {}", e.getMessage());
-        }
+    public void note(String name) throws IOException {
+        bucket.write(name, new byte[0]);
     }
 
     @Override

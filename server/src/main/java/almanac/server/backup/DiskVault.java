@@ -195,10 +195,8 @@ final class DiskVault implements Vault {
 
     @Override
     public void note(String name) throws IOException {
-        if (Files.isWritable(path)) {
-            Files.write(path.resolve(name), new byte[0]);
-            Disk.sync(path);
-        }
+        Files.write(path.resolve(name), new byte[0]);
+        Disk.sync(path);
     }
 
     @Override

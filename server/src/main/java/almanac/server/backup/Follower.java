@@ -179,10 +179,8 @@ public final class Follower {
         upkeep.abandon();
         try (CleanerHold hold = new CleanerHold(map)) {
             Contents contents = new Contents(cluster, map.read());
-            List<String> others = Shelf.of(folder).entries().stream()
-                    .filter(entry -> (Link.named(entry.file()).isEmpty() && !Rescues.isOne(entry.file()))
-                            || !contents.lineage().follows(entry.lineage()))
-                    .map(entry -> folder.locate(entry.file()))
+            List<String> others = Shelf.of(folder).leftAloneByFollowerOf(contents.lineage()).stream()
+                    .map(folder::locate)
                     .toList();
             Copier.Copied copied = copier.copyAll(contents.all(contents.lineage(), hold));
             Chain begun = new Chain(folder, copier, audit, contents, copied);

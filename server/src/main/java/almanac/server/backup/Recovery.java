@@ -26,6 +26,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
 import almanac.server.config.SecretFile;
 import almanac.server.config.TlsFiles;
+import almanac.server.config.Unfinished;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
 import almanac.server.node.Preflight;
@@ -197,10 +198,11 @@ public final class Recovery {
         Loaded loaded = fill(cluster, secrets, leastVersion, tally);
         // The folder may be the lost cluster's own, emptied of its nodes.
         cluster.adminTokenFile().renew(SecretFile.random());
-        cluster.secretFile().renew(secrets.after());
         if (hasOldAuthority) {
             PrivateAuthority.renew(cluster);
         }
+        // Last, since it lets the nodes start.
+        cluster.secretFile().renew(secrets.after());
         Unfinished.of(cluster).end();
         return new Result(
                 folder.locate(file),

@@ -3,6 +3,7 @@ package almanac.server.backup;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.core.Sha256;
 import almanac.format.keyed.FileRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +32,11 @@ record Rescues(BackupFolder folder) {
 
     static boolean isOne(String file) {
         return file.endsWith(ENDING);
+    }
+
+    /** It tells whose a rescue is once the header is damaged. */
+    static String endingOf(Lineage owner) {
+        return "-" + HexFormat.of().formatHex(Sha256.of(owner.line()), 0, 4) + ENDING;
     }
 
     /**
@@ -70,7 +76,8 @@ record Rescues(BackupFolder folder) {
             if (!damaged.isEmpty()) {
                 throw unreadable;
             }
-            return new Source(file, 0, true, true);
+            boolean isOwn = file.endsWith(endingOf(lineage)) && !(unreadable instanceof BackupException.OfLaterRelease);
+            return new Source(file, 0, isOwn, true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -121,7 +128,7 @@ record Rescues(BackupFolder folder) {
                 List.copyOf(lacked),
                 null);
         String name = Link.TIME.format(Instant.ofEpochMilli(whole.wallMillis())) + "-"
-                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + ENDING;
+                + HexFormat.of().toHexDigits(new SecureRandom().nextInt()) + endingOf(whole.lineage());
         moment.saveAs(name, header, tables::contains);
     }
 }

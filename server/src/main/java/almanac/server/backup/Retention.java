@@ -18,7 +18,7 @@ final class Retention {
     /** The cluster notes its time only now and then, and loses a little of it at each restart. */
     private static final long STEADY_SLACK_MILLIS = Duration.ofMinutes(10).toMillis();
 
-    private static final Comparator<Link> BY_TIME =
+    static final Comparator<Link> BY_TIME =
             Comparator.comparingLong(Link::wallMillis).thenComparing(Link.ORDER);
 
     /**
@@ -62,8 +62,8 @@ final class Retention {
     }
 
     /**
-     * Of chained files, those of the newest point, and of one point from each of the last hours. An hour in which nothing
-     * changed has the point that was then the newest.
+     * Of chained files, those of the newest point, and of one point from each of the last hours. An hour without one of
+     * its own has the point that was then the newest, unless the cluster has run for all of those hours since.
      *
      * @param ageMillisOf by the cluster's own time. That has to agree that an hour is past, since the clock may have jumped
      */
@@ -79,19 +79,25 @@ final class Retention {
         Set<Link> kept = new HashSet<>(newest.madeOf(all));
         byHour.forEach((hour, links) -> {
             Link point = cheapest(links);
-            long ageMillis = ageMillisOf.applyAsLong(point);
-            boolean isPast = hour > hourOf(nowMillis)
-                    ? ageMillis >= hours * HOUR_MILLIS
-                    : hour < first && ageMillis + STEADY_SLACK_MILLIS >= (hours - 1) * HOUR_MILLIS;
-            if (!isPast) {
+            if (!isPast(point, nowMillis, hours, ageMillisOf.applyAsLong(point))) {
                 kept.addAll(point.madeOf(all));
             }
             Long next = byHour.higherKey(hour);
-            if (next != null && next > Math.max(first, hour + 1)) {
+            if (next != null
+                    && next > Math.max(first, hour + 1)
+                    && ageMillisOf.applyAsLong(links.getLast()) < hours * HOUR_MILLIS) {
                 kept.addAll(links.getLast().madeOf(all));
             }
         });
         return kept;
+    }
+
+    /** Whether the point's hour is no longer among the last. */
+    static boolean isPast(Link point, long nowMillis, int hours, long ageMillis) {
+        long hoursAgo = hourOf(nowMillis) - hourOf(point.wallMillis());
+        return hoursAgo < 0
+                ? ageMillis >= hours * HOUR_MILLIS
+                : hoursAgo >= hours && ageMillis + STEADY_SLACK_MILLIS >= (hours - 1) * HOUR_MILLIS;
     }
 
     /** A full backup needs no other file, and the last one has the fewest rows that were purged since. */

@@ -95,6 +95,20 @@ record Shelf(List<Entry> entries, List<String> unreadable) {
         return newest;
     }
 
+    /** A chain that ends on another fork stays as a whole, and its steps go only with all of its full backups. */
+    List<String> leftAloneByFollowerOf(Lineage cluster) {
+        Set<String> forks = entries.stream()
+                .filter(entry -> !cluster.follows(entry.lineage()))
+                .flatMap(entry -> Link.named(entry.file()).map(Link::chain).stream())
+                .collect(Collectors.toSet());
+        return entries.stream()
+                .filter(entry -> Link.named(entry.file())
+                        .map(link -> forks.contains(link.chain()))
+                        .orElseGet(() -> !Rescues.isOne(entry.file()) || !cluster.follows(entry.lineage())))
+                .map(Entry::file)
+                .toList();
+    }
+
     /** Those that {@code latest} supersedes and that are its cluster's own, newest first. */
     List<String> before(Entry latest, Predicate<Entry> isOwn) {
         return entries.stream()

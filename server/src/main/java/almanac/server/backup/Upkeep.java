@@ -244,7 +244,7 @@ final class Upkeep {
     }
 
     /** A file that is damaged goes, with the steps that rest on it, and its hour gets another point. */
-    private Set<Link> keptAmong(List<Link> own, Link newest, Now now) {
+    private Set<Link> keptAmong(List<Link> own, Link newest, Now now) throws IOException {
         Set<Link> candidates = new HashSet<>(own);
         while (!newest.madeOf(candidates).isEmpty()) {
             Set<Link> kept = Retention.kept(
@@ -253,6 +253,7 @@ final class Upkeep {
                     now.wallMillis(),
                     hours,
                     link -> now.steadyMillis() - steadyMillisAt(link, own));
+            kept.addAll(wayBackAmong(List.copyOf(candidates), now));
             List<Link> damaged = kept.stream()
                     .gather(mapConcurrent(
                             FILES_AT_ONCE, link -> Optional.of(link).filter(this::isDamaged)))
@@ -264,6 +265,23 @@ final class Upkeep {
             damaged.forEach(candidates::remove);
         }
         throw BackupFolder.damaged("a file that " + folder.locate(newest.name()) + " rests on");
+    }
+
+    /** The files of the last point that the release before an upgrade can recover, though its hour has a later one. */
+    private List<Link> wayBackAmong(List<Link> all, Now now) throws IOException {
+        Set<String> seen = new HashSet<>();
+        for (Link end : Link.recoverable(all).stream()
+                .sorted(Retention.BY_TIME.reversed())
+                .toList()) {
+            if (!seen.contains(end.chain()) && headerOf(end).isPresent()) {
+                seen.add(end.chain());
+                if (folder.isOfEarlierRelease(end.name())) {
+                    long ageMillis = now.steadyMillis() - steadyMillisAt(end, all);
+                    return Retention.isPast(end, now.wallMillis(), hours, ageMillis) ? List.of() : end.madeOf(all);
+                }
+            }
+        }
+        return List.of();
     }
 
     /** A step has the cluster's time only if that has moved. */

@@ -56,6 +56,6 @@ interface Vault extends Closeable {
     /** Makes all names that have come or gone safe from a power cut. */
     void sync() throws IOException;
 
-    /** Leaves an empty file, unless the vault can only be read. */
+    /** Leaves an empty file. */
     void note(String name) throws IOException;
 }

@@ -5,11 +5,13 @@ import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
+import almanac.server.config.Unfinished;
 import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -46,6 +48,10 @@ public final class NodeMain {
 
     private static void run(ClusterConfig cluster, NodeConfig node, @Nullable InputStream classes) throws Exception {
         try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
+            // Without a map it starts no cluster, and the recovery may need it as a store node.
+            if (Files.exists(cluster.folderOf(node).resolve("pointer"))) {
+                Unfinished.requireRenewed(cluster);
+            }
             Ports.requireFree(node);
             AutoCloseable running = RunningNode.start(cluster, node.id());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));

@@ -22,8 +22,12 @@ class RetentionTest {
             Link newest = new Link(0, CHAIN, 0, true);
             List<Link> ever = new ArrayList<>(List.of(newest));
             List<Link> folder = new ArrayList<>(ever);
+            List<Long> steady = new ArrayList<>(List.of(0L));
             for (long now = 0; now < 30 * HOUR; ) {
-                now += 1 + random.nextLong(random.nextInt(10) == 0 ? 5 * HOUR : HOUR / 3);
+                long pause = 1 + random.nextLong(random.nextInt(10) == 0 ? 5 * HOUR : HOUR / 3);
+                now += pause;
+                // A follower writes a step whenever the cluster's time moves, so that stood still in a longer pause.
+                steady.add(steady.getLast() + Math.min(pause, HOUR / 3));
                 newest = new Link(now, CHAIN, newest.number() + 1, false);
                 ever.add(newest);
                 folder.add(newest);
@@ -31,7 +35,8 @@ class RetentionTest {
                     folder.add(newest.asFull());
                 }
 
-                folder.retainAll(kept(folder, newest, now, hours));
+                folder.retainAll(Retention.kept(
+                        folder, newest, now, hours, link -> steady.getLast() - steady.get((int) link.number())));
 
                 assertThat(newest.madeOf(folder)).isNotEmpty();
                 assertThat(folder).allMatch(link -> !link.madeOf(folder).isEmpty());
@@ -43,6 +48,15 @@ class RetentionTest {
                 }
             }
         }
+    }
+
+    @Test
+    void lastPointBeforeALongStopOfTheFollowerLastsNoLongerThanAnother() {
+        Link before = new Link(HOUR / 2, CHAIN, 0, true);
+        Link after = new Link(20 * HOUR, "89abcdef", 0, true);
+
+        assertThat(kept(List.of(before, after), after, 24 * HOUR, 24)).contains(before);
+        assertThat(kept(List.of(before, after), after, 25 * HOUR, 24)).containsExactly(after);
     }
 
     @Test

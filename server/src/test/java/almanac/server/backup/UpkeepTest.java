@@ -1,15 +1,20 @@
 package almanac.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
 import almanac.server.config.ClusterConfig;
+import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +22,12 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UpkeepTest {
+    private static final Identity IDENTITY = new Identity("cluster", "line", List.of(new Identity.Era(1, 1, 0, false)));
+
     @TempDir
     Path home;
 
@@ -26,9 +35,8 @@ class UpkeepTest {
     void makingRoomDeletesNothingIfTheNewestPointCouldNotBeReadAtFirst() throws IOException {
         ClusterConfig config = new ClusterConfig(home.resolve("prod"), List.of(), Map.of());
         config.write();
-        Identity identity = new Identity("cluster", "line", List.of(new Identity.Era(1, 1, 0, false)));
         Contents cluster = new Contents(
-                config, new OperatorMap.Records(99, new TreeMap<>(Map.of("identity", Cbor.encode(identity)))));
+                config, new OperatorMap.Records(99, new TreeMap<>(Map.of("identity", Cbor.encode(IDENTITY)))));
         Vault disk = new DiskVault(home.resolve("saved"));
         AtomicInteger failures = new AtomicInteger(2);
         BackupFolder folder = new BackupFolder((Vault) Proxy.newProxyInstance(
@@ -41,9 +49,9 @@ class UpkeepTest {
                     return method.invoke(disk, arguments);
                 }));
         try (var _ = disk.lock()) {
-            write(new Link(0, "aaaaaaaa", 0, true), identity, 10);
-            write(new Link(1, "bbbbbbbb", 0, true), identity, 20);
-            write(new Link(2, "bbbbbbbb", 1, false), identity, 21);
+            write(new Link(0, "aaaaaaaa", 0, true), 10);
+            write(new Link(1, "bbbbbbbb", 0, true), 20);
+            write(new Link(2, "bbbbbbbb", 1, false), 21);
             List<String> before = folder.files();
             Audit audit = new Audit(folder);
             Upkeep upkeep = new Upkeep(folder, new Copier(folder, null, audit, new Tally()), audit, 1);
@@ -58,7 +66,7 @@ class UpkeepTest {
 
     @Test
     void damagedRescueHoldsNothingUpOnceNoTableIsDamaged() throws IOException {
-        String rescue = "20270105T120000.000Z-0123abcd-rescued.backup";
+        String rescue = "20270105T120000.000Z-0123abcd" + Rescues.endingOf(Lineage.withoutIdentity("admin", 1));
         Files.writeString(home.resolve(rescue), "Alm");
         BackupFolder folder = new BackupFolder(new DiskVault(home));
 
@@ -67,14 +75,84 @@ class UpkeepTest {
                 .containsExactly(rescue);
     }
 
-    private void write(Link link, Identity identity, long revision) throws IOException {
+    @Test
+    void unreadableRescueOfAnotherClusterOrALaterReleaseStays() throws IOException {
+        Lineage own = Lineage.withoutIdentity("admin", 1);
+        Files.writeString(home.resolve("a" + Rescues.endingOf(Lineage.withoutIdentity("another", 1))), "Alm");
+        Files.writeString(home.resolve("b" + Rescues.endingOf(own)), "AlmBacku\0\0\1\0");
+
+        assertThat(new Rescues(new BackupFolder(new DiskVault(home))).keep(List.of(), own, List.of(), Set.of()))
+                .isEmpty();
+    }
+
+    @Test
+    void deletingTheFilesThatAFollowerNamesEndsALostFork() throws IOException {
+        BackupFolder folder = new BackupFolder(new DiskVault(home.resolve("saved")));
+        try (var _ = folder.vault().lock()) {
+            for (int number = 0; number < 4; number++) {
+                write(new Link(number, "aaaaaaaa", number, number == 0), 10L + number);
+            }
+            Identity forked = new Identity(
+                    "cluster", "line", List.of(IDENTITY.eras().getFirst(), new Identity.Era(2, 2, 10, true)));
+
+            folder.deleteNow(Shelf.of(folder).leftAloneByFollowerOf(Lineage.of(forked, null, "admin", 99)));
+
+            assertThat(BackupFolder.orphansAmong(folder.files())).isEqualTo(folder.files());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "48, false"})
+    void lastPointOfTheEarlierReleaseStaysAsLongAsItsHour(int hoursAgo, boolean stays) throws IOException {
+        long hourMillis = Duration.ofHours(1).toMillis();
+        long upgradeMillis = (Retention.hourOf(System.currentTimeMillis()) - hoursAgo) * hourMillis;
+        Horizon.Window none = new Horizon.Window(0, List.of());
+        ClusterConfig config = new ClusterConfig(home.resolve("prod"), List.of(), Map.of());
+        config.write();
+        Contents cluster = new Contents(
+                config,
+                new OperatorMap.Records(
+                        99,
+                        new TreeMap<>(Map.of(
+                                "identity",
+                                Cbor.encode(IDENTITY),
+                                "horizon",
+                                Cbor.encode(new Horizon(100 * hourMillis, none, none, none, none, none))))));
+        BackupFolder folder = new BackupFolder(new DiskVault(home.resolve("saved")));
+        try (var _ = folder.vault().lock()) {
+            Link last = new Link(upgradeMillis + 1, "aaaaaaaa", 1, false);
+            for (Link old : List.of(new Link(upgradeMillis, last.chain(), 0, true), last)) {
+                write(old, 10 + old.number());
+                Path file = home.resolve("saved").resolve(old.name());
+                byte[] bytes = Files.readAllBytes(file);
+                ByteBuffer.wrap(bytes).putInt(Long.BYTES, Versions.FORMAT - 1);
+                Files.write(file, bytes);
+            }
+            write(new Link(upgradeMillis + 2, "bbbbbbbb", 0, true), 20);
+            Audit audit = new Audit(folder);
+
+            new Upkeep(folder, new Copier(folder, null, audit, new Tally()), audit, 24).makeRoom(cluster, List.of());
+
+            assertThat(BackupFolder.partsOf(last.name(), folder.files())).hasSize(stays ? 2 : 0);
+        }
+    }
+
+    @Test
+    void recoveryGoesOnThoughItsNoteCannotBeWritten() throws IOException {
+        Files.createDirectory(home.resolve("recovered-at-7"));
+
+        assertThatCode(() -> new BackupFolder(new DiskVault(home)).noteRecovery(7))
+                .doesNotThrowAnyException();
+    }
+
+    private void write(Link link, long revision) throws IOException {
         BackupFile.Step step = link.isFull() ? null : new BackupFile.Step(revision - 1, 0, List.of(), List.of());
         BackupFile.Header header = new BackupFile.Header(
                 revision,
                 link.wallMillis(),
                 0,
                 0,
-                Lineage.of(identity, null, "admin", revision),
+                Lineage.of(IDENTITY, null, "admin", revision),
                 Map.of(),
                 Map.of(),
                 List.of(),
