@@ -71,7 +71,7 @@ record Bundles(CopyFiles from) {
     }
 
     /** A copy from the {@link Reserve} may be short of the pointer. */
-    record Current(Versioned<Pointer> pointer, long generation, long version, Waking waking) {}
+    record Current(Versioned<Pointer> pointer, long generation, Waking waking) {}
 
     /** One without bytes is mapped. */
     private record Bundled(FileRef file, byte @Nullable [] bytes) {}
@@ -118,9 +118,12 @@ record Bundles(CopyFiles from) {
             }
             Label label = Label.decode(in);
             Versioned<Pointer> pointer = present.apply(label.table());
-            return pointer != null && label.equals(Label.of(pointer))
-                    ? new Current(pointer, in.number(), in.number(), Waking.values()[in.count()])
-                    : null;
+            if (pointer == null || !label.equals(Label.of(pointer))) {
+                return null;
+            }
+            long generation = in.number();
+            long _ = in.number(); // The version.
+            return new Current(pointer, generation, Waking.values()[in.count()]);
         } catch (RuntimeException _) {
             // A label with its snapshot inside may be longer than the head.
             return null;

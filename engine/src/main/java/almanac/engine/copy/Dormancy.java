@@ -45,8 +45,12 @@ final class Dormancy {
     private static final int MOST_REMEMBERED_READS = 20_000;
     private static final int WAKES_AT_ONCE = 16;
 
-    /** All that the heap has of a dormant copy. */
-    record Sleeper(long generation, long version, long slot) {}
+    /**
+     * All that the heap has of a dormant copy.
+     *
+     * @param floor its version, or 0 if it is inherited, since an earlier process may have forwarded a later one
+     */
+    record Sleeper(long generation, long floor, long slot) {}
 
     /** The copies from the {@link Reserve} that may not stay dormant, by {@linkplain Bundles.Waking when} they must wake. */
     record Restless(List<TableName> atOnce, List<TableName> soon) {}
@@ -136,7 +140,7 @@ final class Dormancy {
         String table = current.pointer().name();
         boolean lags = current.generation() != current.pointer().generation();
         if ((lags && !standstills.stoodAt(TableName.parse(table), current.generation()))
-                || sleepers.putIfAbsent(table, new Sleeper(current.generation(), current.version(), slot)) != null) {
+                || sleepers.putIfAbsent(table, new Sleeper(current.generation(), 0, slot)) != null) {
             return false;
         }
         if (lags) {
@@ -201,6 +205,7 @@ final class Dormancy {
         }
         Copy copy = copies.getOrMake(name);
         copy.sleeper = sleeper;
+        copy.relayedVersion = Math.max(copy.relayedVersion, sleeper.floor());
         if (!laggards.remove(name)) {
             copy.currentAsOfMillis = Copy.CURRENT;
         }

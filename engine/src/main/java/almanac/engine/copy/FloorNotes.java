@@ -28,6 +28,6 @@ public interface FloorNotes {
     /** Before any client can get that version. */
     void leave(Source source, TableName table, long revision);
 
-    /** What earlier processes have left, or 0 if this one began with a barrier. */
+    /** What earlier processes have left, or 0 if this one began with a barrier. Any thread. */
     long inherited(Source source, TableName table);
 }

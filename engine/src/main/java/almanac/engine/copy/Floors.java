@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node's next answer from a table must reach, so that it never goes back. That is the newest version that it has given, from its own copy or
  * another's. Where it has forgotten that, for lack of room or by a restart, it is a revision of the map that covers all that it
- * has forgotten. Tasks only.
+ * has forgotten. Tasks only, unless a method says otherwise.
  */
 public final class Floors {
     private static final int MOST_TABLES = 20_000;
@@ -33,7 +33,7 @@ public final class Floors {
     private final SequencedMap<TableName, Answered> answered = new LinkedHashMap<>();
 
     private long forgottenRevision;
-    private long newestRevision;
+    private volatile long newestRevision;
 
     /** For a node that doesn't serve. */
     public Floors(Catalog catalog, Settings settings) {
@@ -70,6 +70,19 @@ public final class Floors {
     /** Whether the mirror has all of the table that an earlier process has forwarded. A borrowed one may not. */
     boolean isInMirror(TableName name) {
         return catalog.revision() >= notes.inherited(Source.OTHER, name);
+    }
+
+    /** Whether the mirror has all that this node has answered from that table, so that it may call the table absent. */
+    public boolean mayDeny(TableName name) {
+        Answered last = answered.get(name);
+        long revision =
+                copies.apply(name) != null ? newestRevision : last != null ? last.revision() : forgottenRevision;
+        return catalog.revision() >= Math.min(revision, newestRevision) && isInMirror(name);
+    }
+
+    /** If so, {@link #mayDeny} holds too. Any thread. */
+    public boolean maySurelyDeny(TableName name) {
+        return catalog.revision() >= newestRevision && isInMirror(name);
     }
 
     /** Whether this node's copy may answer from that generation of its pointer. If so, that is noted. */

@@ -10,7 +10,6 @@ import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Tenant;
-import almanac.format.view.TableView;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -222,9 +221,6 @@ final class Follower {
             return null;
         }
         if (wanted == null || isOfFormerTenant(copy)) {
-            TableView last = copy.view();
-            copies.floors.noteOwn(
-                    name, last != null ? last.version() : copy.sleeper != null ? copy.sleeper.version() : 0);
             copy.withdraw();
         }
         copy.wanted = wanted;

@@ -44,7 +44,7 @@ final class HeldCopies {
         floors.noteOwn(copy.name, copy.relayedVersion);
     }
 
-    /** For one that stays on this node, at a version no lower than any that it has answered with. */
+    /** For one that becomes a {@link Dormancy.Sleeper}, which keeps its floor. */
     void forget(Copy copy) {
         copies.remove(copy.name);
     }

@@ -5,6 +5,7 @@ import almanac.engine.catalog.Directory;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Whereabouts;
+import almanac.engine.copy.Floors;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
@@ -33,6 +34,7 @@ final class AbsentTables {
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Directory directory;
+    private final Floors floors;
     private final long mostBytes;
     private final Signal passed = new Signal();
     private final AtomicBoolean renewing = new AtomicBoolean();
@@ -55,7 +57,8 @@ final class AbsentTables {
     private long lastWanted;
     private boolean asking;
 
-    AbsentTables(Scheduler scheduler, Catalog catalog, Directory directory, long mostBytes) {
+    AbsentTables(Scheduler scheduler, Catalog catalog, Directory directory, Floors floors, long mostBytes) {
+        this.floors = floors;
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.directory = directory;
@@ -79,7 +82,8 @@ final class AbsentTables {
     Problem known(TableName table) {
         long labelMillis = asOfMillis;
         long now = scheduler.monotonicMillis();
-        return isSure(table, now) || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table))
+        return floors.maySurelyDeny(table)
+                        && (isSure(table, now) || (catalog.servesLookups() && isCutOff(now) && seemsAbsent(table)))
                 ? notFound(table, labelMillis, now)
                 : null;
     }
@@ -100,6 +104,10 @@ final class AbsentTables {
         }
         long labelMillis = asOfMillis;
         if (!directory.find(table, deadline.endMillis()).exists()) {
+            if (!certain && !floors.mayDeny(table)) {
+                throw ErrorCode.UNAVAILABLE.because(
+                        "This node's map is too old to tell whether " + table + " exists. Ask another node.");
+            }
             // The directory keeps no answer that a change has overtaken.
             if (certain && seemsAbsent(table)) {
                 remember(table);

@@ -65,6 +65,7 @@ public final class Lookups {
                 node.scheduler(),
                 node.catalog(),
                 node.directory(),
+                floors,
                 node.settings().cacheBytes() / 64);
         this.own = copies == null ? null : new OwnCopies(node, copies, budget);
         this.ownShards = copies == null || own == null ? null : new OwnShards(node, copies, own, sets, budget);

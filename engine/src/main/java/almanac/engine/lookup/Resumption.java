@@ -51,7 +51,7 @@ public final class Resumption implements Standstills, FloorNotes {
     private @Nullable Watermark takenOver;
 
     /** Null unless this process has borrowed its map. */
-    private @Nullable Watermark inheritedFloors;
+    private volatile @Nullable Watermark inheritedFloors;
 
     private long newestFloor;
 

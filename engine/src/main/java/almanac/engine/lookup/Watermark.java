@@ -150,7 +150,7 @@ final class Watermark {
     }
 
     private static LongStream standstillOffsets() {
-        return LongStream.iterate(STANDSTILLS_AT, offset -> offset < LOGS_AT, offset -> offset + Long.BYTES);
+        return LongStream.iterate(STANDSTILLS_AT, offset -> offset < FLOORS_AT, offset -> offset + Long.BYTES);
     }
 
     /** Before the mirror shows them. What can't be logged leaves a gap, which only a later map bridges. */

@@ -3,6 +3,7 @@ package almanac.engine.lookup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Pointer;
+import almanac.engine.copy.FloorNotes.Source;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.protocol.Part;
@@ -12,6 +13,7 @@ import almanac.format.bytes.Encoder;
 import almanac.format.keyed.FileRef;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WatermarkTest {
@@ -51,6 +53,16 @@ class WatermarkTest {
 
         assertThat(new String(proof.left().orElseThrow(), StandardCharsets.ISO_8859_1))
                 .doesNotContain("secret");
+    }
+
+    @Test
+    void standstillsNeitherRaiseNorClearAFloor() {
+        watermark.raiseFloor(Source.OWN, 1, 5);
+        LongStream.rangeClosed(1, 5000).forEach(watermark::noteStandstill);
+        assertThat(left().floor(Source.OWN, 0)).isZero();
+
+        watermark.takeStandstills();
+        assertThat(left().floor(Source.OWN, 1)).isEqualTo(5);
     }
 
     private Watermark left() {

@@ -147,6 +147,66 @@ class FloorsTest {
     }
 
     @Test
+    void floorOutlastsAProcessThatWasNeverAsked() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(BEHIND);
+            Machine lender = leaveALenderBehindToo(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            restartBeside(scene, lender, asked);
+            restartBeside(scene, lender, asked);
+
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void borrowedMapDoesNotDenyATableThatTheNodeHasForwarded() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(BEHIND);
+            Machine lender = leaveALenderBehindToo(scene);
+            TableName late = new TableName("acme", "late");
+            scene.send(scene.upload(late, "", file(1, "1")));
+            scene.isolate(lender);
+            restartWithoutAMap(scene, asked);
+            assertThat(versionFrom(scene, asked, late, 0)).isEqualTo(1);
+
+            scene.reconnect(lender);
+            restartBeside(scene, lender, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, late, 0));
+            assertThat(asked.engine.lookups().tryAbsent(late, 1, 0)).isNull();
+            assertRefused(
+                    ErrorCode.TABLE_NOT_FOUND, () -> versionFrom(scene, asked, new TableName("acme", "never"), 0));
+        });
+    }
+
+    @Test
+    void dormantCopyThatCannotWakeKeepsItsFloor() {
+        Scene.small(scene -> {
+            Machine asked = scene.cluster.machine("serve-2");
+            asked.mostAwake = 0;
+            asked.crash();
+            asked.start();
+            scene.outside.sleep(10_000);
+            Network.Hold news = leaveOneCopyBehind(scene);
+            scene.auditor.stop();
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+            scene.cluster.within(
+                    60_000, "it is dormant", () -> asked.engine.copies().dormantCount() == 1);
+
+            asked.disk.losesShelved = true;
+            scene.cluster.world.hasDamage = true;
+            scene.network.cut(asked.id, Network.STORE);
+            isolateTheCopiesAhead(scene, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+            news.release();
+            assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+        });
+    }
+
+    @Test
     void servingProcessThatCannotLoadItsCopyAgainForwardsToNoOlderOne() {
         Scene.large(scene -> {
             Machine lender = leaveALenderBehindToo(scene);
