@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
  * </ul>
  *
- * <p>A round looks at one {@link Window} of the runs, data files and parts. It goes on to the next ones, for no longer than its
+ * <p>A round looks at one {@link Window} of the segments, runs, data files and parts. It goes on to the next ones, for no longer than its
  * pause, while an erasure or a sweep that is due needs them. So it does in its first pass, or frequent restarts would keep it
  * from the last windows.
  *
@@ -63,15 +63,16 @@ public final class Cleaner {
     private static final int OWNERS_PER_SWEEP = 10_000;
     /** What an object of a listing takes of the heap. */
     private static final int LISTED_BYTES = 128;
-    /** The same in a window, with what a round keeps for its owner if it has no other. */
-    private static final int WINDOWED_BYTES = 512;
+    /** What one of each kind takes in a window, with all that a round keeps for their owners. */
+    private static final int WINDOWED_BYTES = 5 << 10;
 
     private static final int LEAST_WINDOW = 64;
 
     private static final String RUNS = ObjectNames.prefix(Address.Kind.RUN);
     private static final String BASES = ObjectNames.prefix(Address.Kind.BASE);
     private static final String PARTS = ObjectNames.prefix(Address.Kind.PART);
-    private static final List<String> WINDOWED = List.of(RUNS, Remnant.PREFIX, BASES, Deed.PREFIX, PARTS);
+    private static final List<String> WINDOWED =
+            List.of(ObjectNames.SEGMENTS, RUNS, Remnant.PREFIX, BASES, Deed.PREFIX, PARTS, ShareList.PREFIX);
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
@@ -79,11 +80,9 @@ public final class Cleaner {
     private record Look(
             Map<Long, List<Listed>> packs,
             boolean hasAllPacks,
-            Map<Long, List<Listed>> segments,
-            Set<Long> withShareLists,
             Horizon horizon,
             Set<Long> open,
-            Set<Long> unnamed,
+            Marks.Live live,
             List<Versioned<Pointer>> pointers,
             List<Versioned<Erasure>> erasures,
             boolean onHold) {}
@@ -170,14 +169,12 @@ public final class Cleaner {
         long mostPacks = node.settings().cacheBytes() / 4 / LISTED_BYTES;
         Map<Long, List<Listed>> packs = Listings.byOwner(node.scheduler(), node.store(), ObjectNames.PACKS, mostPacks);
         boolean hasAllPacks = packs.values().stream().mapToLong(List::size).sum() < mostPacks;
-        Map<Long, List<Listed>> segments = Listings.byOwner(node, ObjectNames.SEGMENTS);
-        long mostOfAKind = Math.max(LEAST_WINDOW, node.settings().cacheBytes() / 2 / WINDOWED.size() / WINDOWED_BYTES);
-        Window window = new Window(node.scheduler(), node.store(), WINDOWED, nextWindow, mostOfAKind);
+        Window window = new Window(node.scheduler(), node.store(), WINDOWED, nextWindow, mostOfAKind());
         Map<Long, List<Listed>> remnants = window.of(Remnant.PREFIX);
         thinning.learn(remnants, window.of(RUNS), window::covers);
         Map<Long, List<Listed>> runs = joined(List.of(remnants, window.of(RUNS)));
-        Map<Long, List<Listed>> shareLists = Listings.byOwner(node, ShareList.PREFIX);
-        Map<Long, List<Listed>> lasting = joined(List.of(segments, packs, runs, shareLists));
+        Map<Long, List<Listed>> lasting =
+                joined(List.of(window.of(ObjectNames.SEGMENTS), packs, runs, window.of(ShareList.PREFIX)));
         Map<Long, List<Listed>> bases = window.of(BASES);
         Map<Long, List<Listed>> parts = window.of(PARTS);
         if (!advanceHorizon()) {
@@ -253,14 +250,16 @@ public final class Cleaner {
         return new Look(
                 packs,
                 hasAllPacks,
-                segments,
-                shareLists.keySet(),
                 horizon,
                 open,
-                unnamed,
+                live,
                 pointers.stream().filter(pointer -> pointer.value() != null).toList(),
                 recorded,
                 onHold);
+    }
+
+    private long mostOfAKind() {
+        return Math.max(LEAST_WINDOW, node.settings().cacheBytes() / WINDOWED_BYTES);
     }
 
     /** What is done once a round, however many windows it had. {@link Strays} tells time by that. */
@@ -279,10 +278,7 @@ public final class Cleaner {
                 troubles.attempt(
                         "fold packs",
                         ObjectNames.packsOf(claim),
-                        () -> folder.fold(
-                                claim,
-                                claim <= lastToErase ? purged : null,
-                                !look.withShareLists().contains(claim)));
+                        () -> folder.fold(claim, claim <= lastToErase ? purged : null));
             }
         }
         troubles.attempt("close strays", strays::close);
@@ -306,16 +302,18 @@ public final class Cleaner {
         // A claim is numbered by the revision that opened it, and one that still has packs may have purged rows in
         // them.
         long firstWithPacks = folder.firstAwaited(look.packs());
-        eraser.dropSuperseded(erasures, look.segments());
         List<Listed> stuckPacks = new ArrayList<>(folder.stuck(look.packs()));
         stuckPacks.addAll(eraser.eraseLeftOut(erasures, folder.leftOut(look.packs())));
         eraser.eraseShares(
                 erasures,
-                look.segments(),
+                mostOfAKind(),
                 stuckPacks,
                 erasure -> look.hasAllPacks() && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
-                node.nowMillis() + 2 * node.settings().cleaningMillis(),
-                claims -> mender.mend(claims, look.unnamed()::contains, Eraser.sharesOf(erasures)));
+                2 * node.settings().cleaningMillis(),
+                claims -> mender.mend(
+                        claims,
+                        claim -> !look.open().contains(claim) && !look.live().mayName(claim),
+                        Eraser.sharesOf(erasures)));
         if (absences.areOver()) {
             eraser.forget(erasures, look.horizon());
         }

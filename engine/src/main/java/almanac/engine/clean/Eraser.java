@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -53,8 +54,10 @@ final class Eraser {
     /** The erasures that the present pass over the segments is for, and the forms that it has seen to be without their shares. */
     private List<Versioned<Erasure>> pass = List.of();
 
-    private final Set<Listed> passed = new HashSet<>();
+    private SeenForms passed = new SeenForms();
     private boolean isMidway;
+    /** Of this round. Listings don't count, or a long one would leave no time for the last segments. */
+    private long millisLeft;
 
     private final Map<Long, Label> labels = new HashMap<>();
 
@@ -121,41 +124,85 @@ final class Eraser {
     }
 
     /**
-     * Goes on with a pass over the segments until the deadline. Erasures that come meanwhile wait for the next pass. Those
+     * Goes on with a pass over the segments for so long. Erasures that come meanwhile wait for the next pass. Those
      * that are done count too, since a late put may bring a segment that they have not seen.
      *
-     * @param segments listed after these erasures were recorded, and after the packs
+     * @param most how many segments it may list at once
      * @param stuckPacks those whose shares can't be erased now
-     * @param mayEnd whether an erasure has nothing left outside these segments and packs
+     * @param mayEnd whether an erasure has nothing left outside the segments and these packs
      * @param onHeldUp is told, at the end of a pass, the claims that are known to keep an erasure from ending
      */
     void eraseShares(
             List<Versioned<Erasure>> erasures,
-            Map<Long, List<Listed>> segments,
+            long most,
             List<Listed> stuckPacks,
             Predicate<Versioned<Erasure>> mayEnd,
-            long untilMillis,
+            long millis,
             Consumer<Set<Long>> onHeldUp) {
         if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
             if (!revisionsByTag(pass)
                     .entrySet()
                     .containsAll(revisionsByTag(erasures).entrySet())) {
-                passed.clear();
+                passed = new SeenForms();
             }
             pass = erasures;
         }
-        passed.removeIf(form -> !segments.containsKey(ObjectNames.owner(form.name())));
         isMidway = false;
+        millisLeft = millis;
         PackShares.Choice choice = sharesOf(pass);
+        List<Versioned<Erasure>> ready = pass.stream()
+                .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
+                .toList();
+        List<Versioned<Erasure>> ended = new ArrayList<>(ready);
+        Set<Long> inTheWay = new TreeSet<>();
+        Consumer<List<Listed>> judge = stuck -> {
+            if (!isMidway && !stuck.isEmpty()) {
+                Obstacles.Verdict verdict = new Obstacles(scheduler, store).judge(ready, stuck, choice);
+                ended.retainAll(new HashSet<>(verdict.free()));
+                inTheWay.addAll(verdict.claims());
+            }
+        };
+        boolean hasListedAll = false;
+        try {
+            Window.forEach(scheduler, store, ObjectNames.SEGMENTS, most, segments -> {
+                dropSuperseded(erasures, segments);
+                judge.accept(eraseAmong(segments, erasures, choice));
+            });
+            hasListedAll = true;
+        } finally {
+            passed.endListing(hasListedAll);
+        }
+        judge.accept(stuckPacks);
+        if (!isMidway) {
+            Tasks.forEach(
+                    scheduler,
+                    ended.size(),
+                    RECORDS_AT_ONCE,
+                    index -> catalog.swap(new Transaction()
+                            .replace(ended.get(index), ended.get(index).get().done())));
+            onHeldUp.accept(inTheWay);
+        }
+    }
+
+    /** Returns the forms that may still have shares to erase. */
+    private List<Listed> eraseAmong(
+            Map<Long, List<Listed>> segments, List<Versioned<Erasure>> erasures, PackShares.Choice choice) {
         // A put that was given up on may still land. It must not take the name of a form in which more is erased.
         long leastForm = pass.stream().map(Versioned::generation).reduce(0L, Math::max);
         // A claim is numbered by the revision that opened it.
         long lastClaim = pass.stream().map(erasure -> erasure.get().revision()).reduce(0L, Math::max);
-        List<Long> due = segments.entrySet().stream()
-                .filter(forms -> forms.getKey() <= lastClaim && !passed.containsAll(forms.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-        Set<Long> left = new HashSet<>(due);
+        List<Long> due = new ArrayList<>();
+        segments.forEach((claim, forms) -> {
+            if (claim <= lastClaim) {
+                List<Listed> seen = forms.stream().filter(passed::has).toList();
+                seen.forEach(passed::note);
+                if (seen.size() < forms.size()) {
+                    due.add(claim);
+                }
+            }
+        });
+        Set<Long> left = new TreeSet<>(due);
+        long untilMillis = scheduler.monotonicMillis() + millisLeft;
         Tasks.forEach(scheduler, due.size(), SEGMENTS_AT_ONCE, index -> {
             long claim = due.get(index);
             isMidway |= scheduler.monotonicMillis() >= untilMillis;
@@ -165,28 +212,16 @@ final class Eraser {
                     // Another cleaner may have got in the way.
                     if (saved != null
                             && !scheduler.await(scheduler.compute(() -> PackShares.has(saved.bytes(), choice)))) {
-                        passed.add(saved.object());
+                        passed.note(saved.object());
                         left.remove(claim);
                     }
                 });
             }
         });
-        if (!isMidway) {
-            List<Listed> stuck = new ArrayList<>(stuckPacks);
-            left.forEach(claim -> stuck.addAll(segments.getOrDefault(claim, List.of())));
-            List<Versioned<Erasure>> ready = pass.stream()
-                    .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
-                    .toList();
-            Obstacles.Verdict verdict = new Obstacles(scheduler, store).judge(ready, stuck, choice);
-            List<Versioned<Erasure>> ended = verdict.free();
-            Tasks.forEach(
-                    scheduler,
-                    ended.size(),
-                    RECORDS_AT_ONCE,
-                    index -> catalog.swap(new Transaction()
-                            .replace(ended.get(index), ended.get(index).get().done())));
-            onHeldUp.accept(verdict.claims());
-        }
+        millisLeft = untilMillis - scheduler.monotonicMillis();
+        return left.stream()
+                .flatMap(claim -> segments.getOrDefault(claim, List.of()).stream())
+                .toList();
     }
 
     /**
@@ -225,7 +260,7 @@ final class Eraser {
     }
 
     /** Deletes the earlier forms of segments, as when a store node has brought one back, and moves nested ones. */
-    void dropSuperseded(List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments) {
+    private void dropSuperseded(List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments) {
         segments.forEach((claim, forms) -> {
             if (forms.size() > 1 || ObjectNames.isNestedForm(forms.getLast().name())) {
                 scheduler

@@ -80,15 +80,14 @@ final class Folder {
      * The claim is known to be closed, so every pack that a snapshot can name is in a listing made now.
      *
      * @param purged if an erasure waits for this fold, the shares to leave out at once, since a full store has room only for the rest
-     * @param lacksList whether its committer has left no {@link ShareList}
      */
-    void fold(long claim, PackShares.@Nullable Choice purged, boolean lacksList) {
+    void fold(long claim, PackShares.@Nullable Choice purged) {
         List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
         long bytes = listed.stream().mapToLong(Listed::length).sum();
-        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed, purged, lacksList));
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed, purged));
     }
 
-    private void fold(long claim, List<Listed> listed, PackShares.@Nullable Choice purged, boolean lacksList) {
+    private void fold(long claim, List<Listed> listed, PackShares.@Nullable Choice purged) {
         Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
         Map<Listed, byte[]> packs = readPacks(listed, damaged);
         packs.keySet().forEach(stuck::remove);
@@ -120,7 +119,8 @@ final class Folder {
                 .forEach(held::add);
         Listings.delete(node, held);
         // A gap may yet be filled, and the list would then miss that pack's shares.
-        if (lacksList && node.compute(() -> PackShares.hasNoGap(saved, saved.length))) {
+        if (Listings.byOwner(node, ShareList.nameOf(claim)).isEmpty()
+                && node.compute(() -> PackShares.hasNoGap(saved, saved.length))) {
             byte[] list = node.compute(() -> ShareList.of(saved));
             Tasks.attempt("list a claim's shares", () -> save(ShareList.nameOf(claim), list, false));
         }

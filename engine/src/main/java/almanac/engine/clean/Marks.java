@@ -97,6 +97,11 @@ final class Marks {
             return unreadTables.contains(table) || unreadable.containsValue(PIN);
         }
 
+        /** A claim is numbered by the revision that opened it, so an unreadable snapshot names no later one. */
+        boolean mayName(long claim) {
+            return owners.contains(claim) || unreadable.values().stream().anyMatch(generation -> claim <= generation);
+        }
+
         boolean keepsDataFile(String name) {
             long owner = ObjectNames.owner(name);
             return pastBases.contains(owner)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A listing of some kinds of objects that is whole for a range of owners, and has nothing of the others. The windows of a
@@ -34,6 +35,21 @@ final class Window {
         this.start = start;
         prefixes.forEach(prefix -> kinds.put(prefix, list(scheduler, store, prefix, most)));
         kinds.values().forEach(objects -> objects.tailMap(lastOwner, false).clear());
+    }
+
+    /** A whole pass over one kind. */
+    static void forEach(
+            Scheduler scheduler,
+            ObjectStore store,
+            String prefix,
+            long most,
+            Consumer<Map<Long, List<Listed>>> action) {
+        Start start = Start.OF_PASS;
+        do {
+            Window window = new Window(scheduler, store, List.of(prefix), start, most);
+            action.accept(window.of(prefix));
+            start = window.next();
+        } while (!start.equals(Start.OF_PASS));
     }
 
     /** The objects with a prefix, by owner. */

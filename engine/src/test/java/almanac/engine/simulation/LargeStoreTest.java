@@ -15,7 +15,6 @@ import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -57,7 +56,6 @@ class LargeStoreTest {
 
     /** A sweep deletes all that its round has listed, which shows how many that was. */
     @Test
-    @KnownBug("cleaner-lists-the-whole-store")
     void cleanerHoldsFewSegmentsAtOnce() {
         Scene.large(scene -> {
             scene.auditor.stop();
