@@ -1,32 +1,36 @@
 # A store node that returned after long gave purged rows back to its peers
 
 Names: returning-store-brings-purged-rows
-State: open. The rows are erased again at once, but still reach the peers
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, by reading. Another model showed it in a test, and fixed it.
+An independent tester, which is a model, by reading. Other models showed it, and fixed it in two steps.
 
 ## How it showed
 
-A store node was away for longer than the history after a purge. On its return the other nodes copied its segments and runs, purged rows included, and these stayed for the history's length again. It was shown in the simulation, not on real processes.
+A store node was away for longer than the history after a purge. On its return the other nodes copied its segments and runs, purged rows included, and these stayed for the history's length again.
+After the first step it was run on real processes: one of four store nodes was replaced, six tables were purged, and the others restarted. On its return all three peers got purged rows, for 15 s.
 
 ## Cause
 
-The cleaner erases such objects again only while the erasure's record exists, and dropped that record after the history's length, whoever was away.
+A node remembered its deletions for 10 minutes, in memory, and after that took garbage for an object that it had lost. The cleaner erases such objects again only while the erasure's record exists, and dropped that record after the history's length, whoever was away.
 
 ## Fix
 
-The record stays until every store member is back and has reconciled, and the cleaner has since been over the whole store twice. The peers still copy the objects first, since they can't tell garbage from an object that they have lost.
+The record stays until every store member is back and has reconciled, and the cleaner has since been over the whole store twice.
 
-A third model ran it on real processes: one of four store nodes was replaced, six tables were purged, the history passed, and the others restarted. On its return all three peers got purged rows, and 15 s later no node had any.
+Each store node now also passes its deletions on to a peer before it copies from it (`PeerDeletions`), and keeps them in a file while that member is away (`OwedDeletions`). A peer that was added or emptied meanwhile knows of none, so a node that starts asks all peers before it offers anything.
 
-That copying is open, and no fix was built. A peer could pass over old objects of a node that returns, but a returned disk must also mend a table that has lost a file, and only the cleaner can tell the two apart.
+A deletion names the whole seal of one put, and is not passed on if the name is in use again. So a returned disk still mends what the others have lost, and a later put is safe. Objects that were put over 10 minutes after the member left aren't noted, which bounds the file.
+
+The cleaner's second erasure still covers further faults: all nodes that saw the deletion are down or have lost their disks, the absent node has another put of the object than they had, or it was only cut off and a new node reaches it first.
 
 ## Cost
 
-One small record for each purged table stays in the map while a store node is away, until it returns or is removed.
+One small record for each purged table stays in the map while a store node is away. Each other store node keeps about 90 bytes on its disk for each older object that it deletes meanwhile, and that file outlasts the member's removal.
+Each deletion is sent once more by each holder to each peer, in batches. A node that starts beside a frozen peer offers its objects 3 s later. Packs that were joined and deleted while a node was away no longer come back to mend their segment.
 
 ## Test
 
-`ReturningStoreTest`. `StoreNodeFaultTest.repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted` is expected to fail.
+`ReturningStoreTest`, `OwedDeletionsTest`, and in `StoreNodeFaultTest`: `repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted`, `emptiedNodeCopiesNothingDeletedFromOneThatReturns` and `deletionThatANodeMissedSparesALaterPutOfTheName`.

@@ -76,6 +76,12 @@ final class Catalog {
         return removeStray(name);
     }
 
+    /** Only if it is that very put. */
+    synchronized @Nullable Stored remove(Seal seal) {
+        Stored stored = find(seal.name());
+        return stored != null && stored.seal().equals(seal) && !seal.isUnreadable() ? remove(seal.name()) : null;
+    }
+
     /** For an object that lives on elsewhere, and may belong here again under the next list. */
     synchronized @Nullable Stored removeStray(String name) {
         inNameOrder.remove(name);

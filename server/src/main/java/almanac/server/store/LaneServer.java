@@ -47,6 +47,8 @@ final class LaneServer implements AutoCloseable {
             LocalObjects objects,
             LocalReads reads,
             Puller puller,
+            PeerDeletions deletions,
+            Supplier<List<Replica>> peers,
             BooleanSupplier recovered,
             BooleanSupplier inDoubt,
             BooleanSupplier vouches,
@@ -126,8 +128,10 @@ final class LaneServer implements AutoCloseable {
         } else if (path.equals(Wire.READ)) {
             request.body().onSuccess(body -> guarded(request, () -> read(request, Wire.RANGES.decode(body))));
         } else {
-            // Freeing and copying files is slow, and mustn't hold up reads.
-            ExecutorService pool = List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL).contains(path) ? writers : readers;
+            // Freeing and copying files is slow, and mustn't hold up reads. And the readers of two starting nodes wait
+            // for what each owes the other.
+            ExecutorService pool =
+                    List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL, Wire.OWED).contains(path) ? writers : readers;
             request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(request, body))));
         }
     }
@@ -142,7 +146,10 @@ final class LaneServer implements AutoCloseable {
         boolean reads = request.method().equals(HttpMethod.GET)
                 || List.of(Wire.STATE, Wire.LAG, Wire.READ, Wire.LIST, Wire.VERIFY)
                         .contains(request.path());
-        if (own == null && callers != null && !reads && !request.path().equals(Wire.ARRIVALS)) {
+        if (own == null
+                && callers != null
+                && !reads
+                && !List.of(Wire.ARRIVALS, Wire.DROP).contains(request.path())) {
             throw ErrorCode.UNAVAILABLE.because("the store has yet to be found to be this cluster's");
         }
         if (own != null && (callers == null ? !reads : !callers.equals(own))) {
@@ -185,6 +192,7 @@ final class LaneServer implements AutoCloseable {
             }
             case Wire.ARRIVALS -> {
                 Wire.Since since = Wire.SINCE.decode(body);
+                node.deletions.askOnce(node.peers.get());
                 // Read first: records that are found enter the catalog before the doubt ends.
                 boolean partial = node.objects.hidden().areInDoubt();
                 yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis(), partial));
@@ -194,9 +202,14 @@ final class LaneServer implements AutoCloseable {
                 yield Wire.REPAIR_LAG.encode(ready ? lag : new Wire.RepairLag(lag.fence(), Long.MAX_VALUE));
             }
             case Wire.DELETE -> {
-                node.objects.delete(Wire.NAMES.decode(body));
+                node.objects.delete(Wire.NAMES.decode(body), node.deletions::note);
                 yield confirm(request);
             }
+            case Wire.DROP -> {
+                node.objects.drop(Wire.SEALS.decode(body));
+                yield Buffer.buffer();
+            }
+            case Wire.OWED -> Wire.OWED_PAGE.encode(node.deletions.answer(Wire.OWED_TO.decode(body)));
             case Wire.PULL -> {
                 node.puller.pull(Wire.PULLED.decode(body));
                 yield confirm(request);

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -169,11 +170,18 @@ final class LocalObjects implements AutoCloseable {
         return arriving.containsKey(name);
     }
 
-    void delete(List<String> names) throws IOException {
+    /** {@code onRemoval} is told which of them were here. */
+    void delete(List<String> names, Consumer<List<Seal>> onRemoval) throws IOException {
         List<Stored> removed =
                 names.stream().map(catalog::remove).filter(Objects::nonNull).toList();
         removed.forEach(this::free);
+        onRemoval.accept(removed.stream().map(Stored::seal).toList());
         freeDeadLogs();
+    }
+
+    /** Deletes the puts that a peer has deleted. */
+    void drop(List<Seal> seals) {
+        seals.stream().map(catalog::remove).filter(Objects::nonNull).toList().forEach(this::free);
     }
 
     void dropStray(String name) throws IOException {
@@ -204,6 +212,8 @@ final class LocalObjects implements AutoCloseable {
             }
         }
         if (failure != null) {
+            promptLog.leaveIfCondemned();
+            bulkLog.leaveIfCondemned();
             throw failure;
         }
     }

@@ -76,6 +76,7 @@ final class LogFile {
     private int zeroedTo;
     private volatile int size;
     private volatile boolean finished;
+    private volatile boolean isCondemned;
     /** They may hide records that this run doesn't know of. The disk may give them yet, so the file stays. Replaced, and never changed. */
     private volatile BitSet unreadSectors = new BitSet();
     /** While there are unread sectors, the positions of the live records that have been found. */
@@ -347,6 +348,8 @@ final class LogFile {
         }
         dueForWiping = unwiped.size();
         if (!failures.isEmpty()) {
+            // What can't be wiped must go with the whole file.
+            isCondemned = true;
             throw failures.values().iterator().next();
         }
     }
@@ -374,8 +377,20 @@ final class LogFile {
         finished = true;
     }
 
+    /** Whether it holds deleted bytes that go only with the file. */
+    boolean isCondemned() {
+        return isCondemned;
+    }
+
     boolean isPartlyUnknown() {
         return !unreadSectors.isEmpty();
+    }
+
+    /** From now on it counts as sparse, so that its known records are moved and the file goes. */
+    void giveUpHidden() {
+        isCondemned = true;
+        unreadSectors = new BitSet();
+        found.clear();
     }
 
     boolean isDead() {
@@ -383,7 +398,7 @@ final class LogFile {
     }
 
     boolean isSparse() {
-        return finished && !isPartlyUnknown() && liveBytes.get() < size / 4;
+        return finished && !isPartlyUnknown() && (isCondemned || liveBytes.get() < size / 4);
     }
 
     FileChannel channel() {

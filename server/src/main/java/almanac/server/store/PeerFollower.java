@@ -50,6 +50,7 @@ final class PeerFollower {
     private final Replica peer;
     private final Line line;
     private final PeerCopies copies;
+    private final PeerDeletions deletions;
     private final Supplier<Placement> placement;
     private final String self;
     private final long settleMillis;
@@ -78,10 +79,17 @@ final class PeerFollower {
 
     /** @param settleMillis how long a put gets to arrive here by itself */
     PeerFollower(
-            Replica peer, Line line, PeerCopies copies, Supplier<Placement> placement, String self, long settleMillis) {
+            Replica peer,
+            Line line,
+            PeerCopies copies,
+            PeerDeletions deletions,
+            Supplier<Placement> placement,
+            String self,
+            long settleMillis) {
         this.peer = peer;
         this.line = line;
         this.copies = copies;
+        this.deletions = deletions;
         this.placement = placement;
         this.self = self;
         this.settleMillis = settleMillis;
@@ -171,9 +179,10 @@ final class PeerFollower {
         askedNanos = Objects.requireNonNullElseGet(askedNanos, System::nanoTime);
         Wire.Since since = new Wire.Since(cursor, isFullyReconciled() ? settleMillis : 0);
         pageAsOfNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(since.minAgeMillis());
-        return Wire.PAGE.decode(
-                line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
-                        .join());
+        return Wire.PAGE.decode(deletions.tellBefore(
+                peer,
+                () -> line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
+                        .join()));
     }
 
     boolean isReconciled() {

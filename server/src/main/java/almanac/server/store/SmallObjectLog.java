@@ -66,6 +66,11 @@ final class SmallObjectLog implements AutoCloseable {
         return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("the disk is behind; try again"));
     }
 
+    /** Has the writer leave its file if that is condemned, even if nothing more is written. */
+    void leaveIfCondemned() {
+        LockSupport.unpark(writer);
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -75,6 +80,9 @@ final class SmallObjectLog implements AutoCloseable {
 
     private void run() {
         while (!closed || !waiting.isEmpty()) {
+            if (current != null && current.isCondemned()) {
+                finishFile();
+            }
             Append first = waiting.poll();
             if (first != null) {
                 writeGroup(first);

@@ -1,7 +1,9 @@
 package almanac.server.store;
 
+import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.StoreEpoch;
 import almanac.server.config.ClusterConfig;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,20 +16,30 @@ final class StorePeers {
     private final String self;
     private final Line line;
     private final PeerCopies copies;
+    private final PeerDeletions deletions;
     private final long settleMillis;
     private volatile View view;
     private volatile boolean hasHeededMap;
 
-    StorePeers(ClusterConfig cluster, String self, Line line, PeerCopies copies, long settleMillis) {
+    StorePeers(
+            ClusterConfig cluster,
+            String self,
+            Line line,
+            PeerCopies copies,
+            PeerDeletions deletions,
+            long settleMillis) {
         this.self = self;
         this.line = line;
         this.copies = copies;
+        this.deletions = deletions;
+        deletions.heed(cluster);
         this.settleMillis = settleMillis;
         view = viewOf(new Placement(cluster, null), List.of(), true);
     }
 
     /** Takes in members that are no older than this process. The first of them say whom it must reconcile with. */
     synchronized void heed(ClusterConfig cluster) {
+        deletions.heed(cluster);
         View before = view;
         Placement next = new Placement(cluster, before.placement);
         boolean isFirst = !hasHeededMap;
@@ -48,7 +60,7 @@ final class StorePeers {
             if (known != null && known.peer().equals(peer)) {
                 followers.add(known);
             } else if (!id.equals(self)) {
-                followers.add(new PeerFollower(peer, line, copies, this::placement, self, settleMillis));
+                followers.add(new PeerFollower(peer, line, copies, deletions, this::placement, self, settleMillis));
                 if (isFirst ? !sharesAList(placement, id) : known == null) {
                     followers.getLast().excuse();
                 }
@@ -85,6 +97,19 @@ final class StorePeers {
 
     Stream<PeerFollower> followers() {
         return view.followers.stream();
+    }
+
+    /** Whether each object of this node has another holder that can read its whole disk. Blocks. */
+    boolean areEnoughSound() {
+        Placement now = placement();
+        long doubtful = followers()
+                .map(PeerFollower::peer)
+                .filter(peer -> !line.post(peer.node(), Wire.STATE, Buffer.buffer(), Patience.with(Lane.BULK, peer))
+                        .thenApply(Wire.NODE_STATE::decode)
+                        .handle((state, failure) -> failure == null && state.isSound())
+                        .join())
+                .count();
+        return now.epoch().isSettled() && doubtful < now.replicas() - 1;
     }
 
     Wire.RepairLag repairLag() {

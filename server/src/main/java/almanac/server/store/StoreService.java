@@ -33,6 +33,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class StoreService implements AutoCloseable {
     private final Vertx repairLoops;
     private final Line probes;
     private final Line repairs;
+    private final PeerDeletions deletions;
     private final StorePeers peers;
     /** Those that have a thread. */
     private final Set<PeerFollower> followed = ConcurrentHashMap.newKeySet();
@@ -93,16 +95,21 @@ public final class StoreService implements AutoCloseable {
         repairs = new Line(repairLoops, Lane.BULK, network);
 
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
-        peers = new StorePeers(cluster, node.id(), repairs, copies, 2 * settings.repairMillis());
-        Replica.watch(() -> peers.followers().map(PeerFollower::peer).toList(), probes);
+        deletions = new PeerDeletions(folder, node.id(), objects, repairs);
+        peers = new StorePeers(cluster, node.id(), repairs, copies, deletions, 2 * settings.repairMillis());
+        Supplier<List<Replica>> others =
+                () -> peers.followers().map(PeerFollower::peer).toList();
+        Replica.watch(others, probes);
         LaneServer.Node served = new LaneServer.Node(
                 objects,
                 reads,
                 pull -> copies.pull(peers.placement().node(pull.source()), pull.name()),
+                deletions,
+                others,
                 () -> recovered,
                 inDoubt,
                 this::vouches,
-                () -> new Wire.State(objects.space().hasRoomForUploads(), slow, hasLostDisk.getAsBoolean()),
+                () -> new Wire.State(objects.space().hasRoomForUploads(), slow, hasLostDisk.getAsBoolean(), isSound()),
                 new Missed(peers::followers),
                 peers::fence,
                 peers::repairLag);
@@ -300,6 +307,7 @@ public final class StoreService implements AutoCloseable {
             Threads.join(thread);
         }
         PeerNetwork.close(repairLoops);
+        deletions.save();
         try {
             objects.close();
         } catch (IOException e) {
@@ -315,6 +323,10 @@ public final class StoreService implements AutoCloseable {
         return hasCompared()
                 && !objects.hidden().areInDoubt()
                 && peers.followers().allMatch(PeerFollower::hasFullyCompared);
+    }
+
+    private boolean isSound() {
+        return objects.hidden().areNone() && !reads.hasCorrupt() && !hasLostDisk.getAsBoolean();
     }
 
     private void followNewPeers() {
@@ -382,7 +394,10 @@ public final class StoreService implements AutoCloseable {
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
         Path another = folder.resolve(Disk.IDENTITY_FILE);
         repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(another));
-        repeat("store-reread-logs", () -> repairMillis, () -> objects.hidden().reread(another));
+        repeat("store-reread-logs", () -> repairMillis, () -> {
+            objects.hidden().reread(another);
+            objects.hidden().giveUpIf(() -> hasCaughtUp() && peers.areEnoughSound());
+        });
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
         repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
         repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);

@@ -20,6 +20,10 @@ final class Wire {
     static final String READ = "/store/1/read";
     static final String LIST = "/store/1/list";
     static final String DELETE = "/store/1/delete";
+    /** Deletes exactly the puts with these seals. */
+    static final String DROP = "/store/1/drop";
+
+    static final String OWED = "/store/1/owed";
     static final String ARRIVALS = "/store/1/arrivals";
     static final String VERIFY = "/store/1/verify";
     static final String PULL = "/store/1/pull";
@@ -77,6 +81,11 @@ final class Wire {
     /** In the epoch of this fence, the node has its share of all that its peers held so long ago. */
     record RepairLag(long fence, long millis) {}
 
+    /** Asks for a page of a node's {@link OwedDeletions}. */
+    record OwedTo(String node, int page) {}
+
+    record Owed(List<Seal> seals, boolean hasMore) {}
+
     record Cursor(long run, long arrival) {
         static final Cursor START = new Cursor(0, 0);
     }
@@ -123,7 +132,7 @@ final class Wire {
     }
 
     private static final Found[] FOUND = Found.values();
-    private static final Codec<List<Seal>> SEALS = new Codec<Seal>(
+    static final Codec<List<Seal>> SEALS = new Codec<Seal>(
                     (out, seal) -> text(out, seal.name())
                             .appendInt(seal.length())
                             .appendLong(seal.putAtMillis())
@@ -134,16 +143,21 @@ final class Wire {
     static final Codec<RepairLag> REPAIR_LAG = new Codec<>(
             (out, lag) -> out.appendLong(lag.fence).appendLong(lag.millis),
             in -> new RepairLag(in.getLong(), in.getLong()));
-    /** What a probe learns. */
-    record State(boolean hasRoomForUploads, boolean isSlow, boolean hasLostDisk) {}
+    /**
+     * What a probe learns.
+     *
+     * @param isSound whether it knows of nothing on its disk that it can't read
+     */
+    record State(boolean hasRoomForUploads, boolean isSlow, boolean hasLostDisk, boolean isSound) {}
 
     static final Codec<State> NODE_STATE = new Codec<>(
             (out, state) -> {
                 flag(out, state.hasRoomForUploads());
                 flag(out, state.isSlow());
                 flag(out, state.hasLostDisk());
+                flag(out, state.isSound());
             },
-            in -> new State(in.get() != 0, in.get() != 0, in.get() != 0));
+            in -> new State(in.get() != 0, in.get() != 0, in.get() != 0, in.get() != 0));
     static final Codec<List<String>> NAMES = new Codec<String>(Wire::text, Wire::name).list();
     static final Codec<List<Range>> RANGES = new Codec<Range>(
                     (out, range) ->
@@ -164,6 +178,14 @@ final class Wire {
     static final Codec<Listing> LISTING = new Codec<>(
             (out, listing) -> SEALS.writer.accept(flag(out, listing.ready), listing.seals),
             in -> new Listing(in.get() != 0, SEALS.reader.apply(in)));
+    static final Codec<OwedTo> OWED_TO = new Codec<>(
+            (out, asked) -> text(out, asked.node).appendInt(asked.page), in -> new OwedTo(text(in), in.getInt()));
+    static final Codec<Owed> OWED_PAGE = new Codec<>(
+            (out, owed) -> {
+                SEALS.writer.accept(out, owed.seals);
+                flag(out, owed.hasMore);
+            },
+            in -> new Owed(SEALS.reader.apply(in), in.get() != 0));
     static final Codec<Since> SINCE = new Codec<>(
             (out, since) -> cursor(out, since.cursor).appendLong(since.minAgeMillis),
             in -> new Since(cursor(in), in.getLong()));

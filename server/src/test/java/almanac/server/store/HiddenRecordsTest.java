@@ -1,6 +1,7 @@
 package almanac.server.store;
 
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
@@ -84,6 +85,29 @@ class HiddenRecordsTest extends StoreScenario {
                 () -> cluster.client().repairLagMillis(epoch).join() < Long.MAX_VALUE);
         cluster.stop(2);
         assertAllReadable();
+    }
+
+    @Test
+    void deletedObjectLeavesTheDiskThoughItsHeaderIsHidden() throws IOException {
+        start(3, Map.of("store_repair_millis", "2"));
+        putOnlyAt(2, "purged", "secret".repeat(2000).getBytes(ISO_8859_1));
+        putOnlyAt(2, "kept", ObjectStoreContract.contentOf("kept", 100_000));
+        saved.put("kept", 100_000);
+        cluster.awaitObjects(0, 2);
+        cluster.awaitObjects(1, 2);
+        cluster.stop(2);
+        Path log = Disk.durableFiles(cluster.folderOf(2).resolve(LocalObjects.SMALL))
+                .getFirst();
+        assertThat(log).content(ISO_8859_1).contains("secret");
+        startWithABadSector();
+        Files.delete(anotherFile());
+        cluster.client().delete(List.of("purged")).join();
+
+        StoreCluster.await("the log is gone", () -> Files.notExists(log));
+
+        cluster.stop(0);
+        cluster.stop(1);
+        assertContents();
     }
 
     private void hideTheOnlyReplica() throws IOException {

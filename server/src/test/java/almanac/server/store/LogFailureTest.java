@@ -61,6 +61,7 @@ class LogFailureTest {
                     return own;
                 }));
         assertThat(Files.readString(path, ISO_8859_1).substring(4096 + 100)).doesNotContain("content-object");
+        assertThat(log.isCondemned()).isTrue();
 
         log.wipeDeleted();
         assertThat(Files.readString(path, ISO_8859_1))
@@ -169,6 +170,24 @@ class LogFailureTest {
         disk.badSector = -4096;
         hidden.reread(path);
         assertThat(found).containsExactlyInAnyOrderElementsOf(records);
+    }
+
+    @Test
+    void hiddenRecordsAreGivenUpOnlyAfterLongAndOnceThePeersHaveSuppliedThem() throws IOException {
+        fillAndFailASector();
+        log.finish();
+        log.recover();
+        HiddenRecords hidden = new HiddenRecords(_ -> {});
+        hidden.watch(List.of(log));
+        for (int round = 0; round < 600; round++) {
+            hidden.giveUpIf(() -> true);
+            hidden.reread(path);
+        }
+        hidden.giveUpIf(() -> false);
+        assertThat(log.isDead()).isFalse();
+
+        hidden.giveUpIf(() -> true);
+        assertThat(log.isDead()).isTrue();
     }
 
     @Test

@@ -110,10 +110,10 @@ class LogRecoveryTest {
             for (String name : List.of("early", "late", "kept")) {
                 save(objects, name, ("content-" + name).getBytes(US_ASCII));
             }
-            objects.delete(List.of("early"));
+            objects.delete(List.of("early"), _ -> {});
         }
         try (LocalObjects objects = open()) {
-            objects.delete(List.of("late"));
+            objects.delete(List.of("late"), _ -> {});
             objects.wipeDeleted();
             objects.wipeDeleted();
         }
@@ -140,7 +140,7 @@ class LogRecoveryTest {
             torn[at] ^= 0x10;
             Files.write(onlyLog(), torn);
             try (LocalObjects objects = open()) {
-                objects.delete(List.of("b"));
+                objects.delete(List.of("b"), _ -> {});
                 objects.wipeDeleted();
                 objects.wipeDeleted();
             }
@@ -154,7 +154,7 @@ class LogRecoveryTest {
     void deletesOutliveARestart() throws IOException {
         write("a", "b");
         try (LocalObjects objects = open()) {
-            objects.delete(List.of("a"));
+            objects.delete(List.of("a"), _ -> {});
         }
         assertThat(recover("a", "b")).containsExactly(Wire.Found.NO, Wire.Found.YES);
     }

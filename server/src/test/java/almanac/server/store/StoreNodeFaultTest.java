@@ -188,7 +188,6 @@ class StoreNodeFaultTest extends StoreScenario {
     }
 
     @Test
-    @KnownBug("returning-store-brings-purged-rows")
     void repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted() {
         assertDeletedObjectsAreNotCopied(true);
     }
@@ -209,6 +208,49 @@ class StoreNodeFaultTest extends StoreScenario {
 
         assertThat(cluster.sealsAt(0, "doomed/")).isEmpty();
         assertThat(cluster.sealsAt(1, "doomed/")).isEmpty();
+        assertThat(cluster.sealsAt(2, "doomed/")).isEmpty();
+    }
+
+    @Test
+    void emptiedNodeCopiesNothingDeletedFromOneThatReturns() throws IOException {
+        start(3, Map.of("store_repair_millis", "60000"));
+        cluster.stop(1);
+        putSome("doomed");
+        cluster.stop(2);
+        deleteOnlyAt(0);
+        deleteFolder(cluster.folderOf(1));
+
+        cluster.startAll();
+
+        assertThat(cluster.node(1).arrivals()).isZero();
+        assertThat(cluster.sealsAt(2, "")).isEmpty();
+    }
+
+    @Test
+    void deletionThatANodeMissedSparesALaterPutOfTheName() {
+        start(3, Map.of());
+        cluster.stop(1);
+        putSome("again");
+        cluster.stop(2);
+        deleteOnlyAt(0);
+        cluster.stop(0);
+        cluster.start(1);
+        cluster.start(2);
+        await("both are up", () -> waitsOnlyFor(1, "store-0") && waitsOnlyFor(2, "store-0"));
+        putSome("again");
+        cluster.stop(1);
+
+        cluster.start(0);
+        await("it has told node 2", () -> waitsOnlyFor(0, "store-1"));
+
+        assertThat(cluster.sealsAt(2, "")).hasSize(saved.size());
+        assertContents();
+    }
+
+    private void deleteOnlyAt(int node) {
+        try (ReplicatedObjectStore client = clientOf(node)) {
+            client.delete(List.copyOf(saved.keySet())).join();
+        }
     }
 
     @Test
