@@ -166,8 +166,7 @@ public final class Compactor {
         }
         long clearedThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
         AtomicLong newestDropped = new AtomicLong();
-        long expiredBefore =
-                firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
+        long expiredBefore = firstEdit < 0 ? Horizon.of(node.catalog()).outcomesExpiredBefore(table.version()) : 0;
         Sieve sieve = (layers, slice) -> {
             if (firstNotes >= 0) {
                 return at -> firstNotes > 0 || !Notes.areEmpty(at.value());

@@ -50,6 +50,14 @@ public record Horizon(
         return Objects.requireNonNullElse(catalog.get(FAMILY, ""), START);
     }
 
+    /**
+     * For a table of that version. Only its outcomes show a purge that rows were sent to a name which never became a table,
+     * so they also outlast the history.
+     */
+    public long outcomesExpiredBefore(long version) {
+        return version > 0 ? outcomes.expiredBefore() : Math.min(outcomes.expiredBefore(), history.expiredBefore());
+    }
+
     /** What a backup keeps: the time, which notes refer to, and none of the revisions. */
     public Horizon timeAlone() {
         return new Horizon(elapsedMillis, EMPTY, EMPTY, EMPTY, EMPTY, EMPTY);

@@ -303,7 +303,7 @@ final class Draft implements AutoCloseable {
 
     /** Merges the newest of the runs that are already saved, if they are due and small. */
     void mergeSmallRuns(Merges merges) {
-        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        long expiredBefore = Horizon.of(node.catalog()).outcomesExpiredBefore(table.version());
         Snapshot saved = before.table().snapshot();
         mergeSmall(merges.dueInline(saved.edits()), 0);
         mergeSmall(merges.dueInline(saved.outcomes()), expiredBefore);
@@ -320,7 +320,7 @@ final class Draft implements AutoCloseable {
                     : remembered.outcome();
             outcomes.add(key, remembered.with(outcome).encode(revision));
         });
-        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        long expiredBefore = Horizon.of(node.catalog()).outcomesExpiredBefore(table.version());
         Snapshot snapshot = table.snapshot().remember(outcomes.toRun(), expiredBefore);
         snapshot = snapshot.move(snapshot.base(), place, UnaryOperator.identity());
 

@@ -53,6 +53,8 @@ class PurgedUploadsTest {
             scene.auditor.stop();
             new ScriptedTable(scene).inOneRequest("dry_run=true", "id,a", "k,secret");
             scene.passHours(36);
+            // Any commit drops the outcomes that have expired.
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.delete("k"));
             assertThat(storeHas(scene, "secret")).isTrue();
 
             purge(scene, "purge");
