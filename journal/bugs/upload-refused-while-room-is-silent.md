@@ -17,12 +17,13 @@ Such nodes count as down, and a file that fitted on no live node counted as fitt
 
 ## Fix
 
-The builder waits up to 30 s for nodes that are down or silent. After that it refuses, and names them. Committing anyway would leave a table that no copy can load if they never return.
+The builder waits up to 30 s for nodes that are down or silent. At first it then refused all the same, which only narrowed the bug. Now it answers 503 and names them, so an accepted upload is tried again
+until they answer or are removed. Committing anyway would leave a table that no copy can load if they never return.
 
 ## Cost
 
-While a serving node is down, an upload that really fits nowhere is refused 30 s later.
+While a serving node is down, an upload that really fits nowhere gets 503 and not 507, and an accepted one has no outcome.
 
 ## Test
 
-`ShardMovesTest.anUploadIsNotRefusedForRoomWhileTheNodesThatHaveItLackThePointerService`, which fails without the fix.
+`ShardMovesTest.anUploadIsNotRefusedForRoomWhileTheNodesThatHaveItLackThePointerService`, with silences of 10 s and 100 s. The longer one fails with the first fix alone.

@@ -87,7 +87,8 @@ public record NextHolders(Node node, TableName table) {
      *
      * @param full every node that has been found too full for this file
      * @return whether there are new holders, which should fetch the file
-     * @throws almanac.engine.core.AlmanacException {@code STORAGE_FULL} if a shard fits on no node
+     * @throws almanac.engine.core.AlmanacException {@code STORAGE_FULL} if a shard fits on no node, or
+     *     {@code UNAVAILABLE} if it may fit on one that stays silent
      */
     public boolean replace(Set<String> full, int count, long bytes) {
         long endMillis = node.nowMillis() + SILENT_MILLIS;
@@ -104,12 +105,15 @@ public record NextHolders(Node node, TableName table) {
                 change(now -> !moved.equals(was) && now.sharding(count).equals(was) ? now.with(moved) : now);
                 return !node.placement(table).sharding(count).equals(was);
             }
-            if (full.containsAll(silent) || node.nowMillis() >= endMillis) {
+            String lack = " have no room for this file, of which a copy takes " + Math.ceilDiv(bytes, 1 << 20)
+                    + " MiB beside the table's present one. ";
+            if (full.containsAll(silent)) {
                 throw ErrorCode.STORAGE_FULL.because(
-                        "The serving nodes have no room for this file, of which a copy takes "
-                                + Math.ceilDiv(bytes, 1 << 20)
-                                + " MiB beside the table's present one. Nothing was saved. Drop tables, or add space or serving nodes."
-                                + (silent.isEmpty() ? "" : " These don't answer: " + String.join(", ", silent) + "."));
+                        "The serving nodes" + lack + "Nothing was saved. Drop tables, or add space or serving nodes.");
+            }
+            if (node.nowMillis() >= endMillis) {
+                throw ErrorCode.UNAVAILABLE.because("The serving nodes that answer" + lack + "These don't answer: "
+                        + String.join(", ", silent) + ". Try again once they are back, or have been removed.");
             }
             node.scheduler().sleep(PAUSE_MILLIS);
         }

@@ -21,6 +21,8 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardMovesTest {
     @Test
@@ -44,8 +46,9 @@ class ShardMovesTest {
         }
     }
 
-    @Test
-    void anUploadIsNotRefusedForRoomWhileTheNodesThatHaveItLackThePointerService() {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100})
+    void anUploadIsNotRefusedForRoomWhileTheNodesThatHaveItLackThePointerService(int seconds) {
         Scene.nightly(scene -> {
             createInShards(scene, 1, 1);
             long version = scene.replace("", file(500, "first")).version();
@@ -58,7 +61,7 @@ class ShardMovesTest {
             others.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
             scene.outside.sleep(6000);
             scene.outside.start("mend", () -> {
-                scene.outside.sleep(10_000);
+                scene.outside.sleep(1000L * seconds);
                 others.forEach(machine -> scene.network.mend(machine.id, Network.POINTER));
             });
 
