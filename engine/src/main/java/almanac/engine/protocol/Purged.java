@@ -9,6 +9,7 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
+import almanac.format.bytes.Address;
 import almanac.format.cells.Key;
 import almanac.format.keyed.EntryTags;
 import almanac.format.keyed.KeyBatch;
@@ -152,7 +153,13 @@ public record Purged(
 
     /** From the first that is new or was merged, so that what it holds is hidden by all that hid it before. */
     private List<Run> unseen(List<Run> runs) {
-        return runs.stream().dropWhile(seen::contains).toList();
+        List<Run> known = seen.stream().map(Purged::unplaced).toList();
+        return runs.stream().dropWhile(run -> known.contains(unplaced(run))).toList();
+    }
+
+    /** The cleaner moves packed files, and may do so during each round. */
+    private static Run unplaced(Run run) {
+        return run.map(file -> file.address() instanceof Address.Packed ? file.at(new Address.Packed(0, 0, 0)) : file);
     }
 
     private static List<Run> with(List<Run> runs, Run more) {

@@ -11,10 +11,14 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Purged;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.protocol.Writes;
 import almanac.engine.tenant.Grant;
 import almanac.engine.tenant.TokenOrder;
+import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -237,6 +241,28 @@ class PurgesTest {
             });
 
             assertThat(scene.rows()).isEqualTo(before).contains("cleared,1");
+        });
+    }
+
+    @Test
+    void runsThatTheCleanerOnlyMovedAreNotWrittenAgainByTheNextRound() {
+        Scene.small(scene -> {
+            scene.replace("", file(4, "gone,1"));
+            scene.delete("gone");
+            scene.call(engine -> {
+                Node node = engine.node();
+                node.catalog().sync();
+                Table before = node.table(TABLE);
+                Purged round = Purged.NOTHING.advance(node, TABLE, before, null);
+
+                new Writes(node).send(TABLE, new Operation.Relocate(Long.MAX_VALUE));
+
+                node.catalog().sync();
+                Table moved = node.table(TABLE);
+                assertThat(moved.snapshot().edits())
+                        .isNotEqualTo(before.snapshot().edits());
+                return assertThat(round.bytesBehind(moved.snapshot())).isZero();
+            });
         });
     }
 
