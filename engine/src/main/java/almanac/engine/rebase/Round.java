@@ -96,7 +96,8 @@ record Round(
 
     int partitionBits(Settings.Sizes sizes) {
         int forBytes = Slice.bitsToSplit(widenedBytes(), sizes.runFileBytes() / PARTITION_SHARE);
-        return Math.clamp(forBytes, fewestBits(), sliceBits(sizes));
+        // Empty partitions have bytes too, so more of them than entries would multiply with each round.
+        return Math.clamp(Math.min(forBytes, finestBits()), fewestBits(), sliceBits(sizes));
     }
 
     /** The same round in more partitions. */

@@ -13,6 +13,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Allowance;
 import almanac.engine.lookup.Answer;
@@ -40,6 +41,27 @@ import org.junit.jupiter.api.Test;
 class BoundedUploadsTest {
     private static final int ROWS = 200;
     private static final String WIDE = "x".repeat(100_000);
+
+    @Test
+    void partitionsOfAFewEditsDoNotMultiplyWithEachRebase() {
+        Scene.withSizes(new Settings.Sizes(100, 100, 2 << 20, 400, 12, 1000, 4000, 0), 100, scene -> {
+            scene.auditor.stop();
+            scene.replace("", Scene.file(1, "1"));
+            for (int row = 0; row < 3; row++) {
+                scene.put("put" + row, "a=" + "x".repeat(150));
+                scene.delete("deleted" + row);
+            }
+            for (int round = 0; round < 12; round++) {
+                scene.replace("allow_schema_change=true", "id,a,c" + round, "k0,1,1");
+            }
+
+            scene.outside.sleep(500);
+            assertThat(scene.<List<Run>>call(
+                            engine -> engine.node().table(TABLE).snapshot().edits()))
+                    .isNotEmpty()
+                    .allSatisfy(run -> assertThat(run.files().size()).isLessThan(64));
+        });
+    }
 
     @Test
     void smallFileOverWidePatchedRowsIsRebasedByABuilderInParts() {
