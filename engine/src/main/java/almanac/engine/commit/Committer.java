@@ -11,13 +11,18 @@ import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Remembered;
+import almanac.engine.protocol.Retry;
 import almanac.engine.protocol.Write;
+import almanac.engine.protocol.Writes;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.FileRows;
 import almanac.engine.tenant.Allowances;
 import almanac.engine.tenant.Quotas;
+import almanac.format.cells.Key;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -27,6 +32,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
 public final class Committer {
@@ -41,6 +47,9 @@ public final class Committer {
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
     private final Map<TableName, Long> weights = new HashMap<>();
+    /** The outcomes of the costly edits that are under way. */
+    private final Map<Retry.Identity, CompletableFuture<Outcome>> costly = new HashMap<>();
+
     private long writerBytes;
     private final Budget budget;
     private final Allowances allowances;
@@ -59,6 +68,7 @@ public final class Committer {
         packs.start();
         allowances.start();
         node.calls().answerBySize(Write.class, this::write);
+        node.calls().answer(Retry.class, retry -> new Retry.Reply(earlierOutcome(retry)));
     }
 
     /** How many runs the tables that this node writes have beyond what their merges should leave. */
@@ -91,16 +101,76 @@ public final class Committer {
     }
 
     private CompletableFuture<Outcome> admit(Write write, int messageBytes) {
-        // Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early.
+        requireFollowing();
+        long writeBytes = write.bytes();
+        long bytes = COPIES * writeBytes;
+        Waiting waiting = new Waiting(
+                write, node.nowMillis(), writeBytes, bytes + messageBytes, Lane.PROMPT, new CompletableFuture<>());
+        Charge charge = budget.openBeside(waiting.tenant(), messageBytes);
+        CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
+        try {
+            if (!joinsEarlier(waiting, charge)) {
+                admit(waiting, charge, bytes);
+            }
+        } catch (RuntimeException e) {
+            waiting.outcome().completeExceptionally(e);
+        }
+        return outcome;
+    }
+
+    /** A retry that queued behind its own first try would only be late in its turn, and take that one's room meanwhile. */
+    private boolean joinsEarlier(Waiting waiting, Charge charge) {
+        if (!(waiting.write().operation() instanceof Operation.EditRows rows) || !waiting.isCostly()) {
+            return false;
+        }
+        Retry.Identity identity = new Retry(waiting.write().table(), rows.request()).identity();
+        CompletableFuture<Outcome> outcome = waiting.outcome();
+        CompletableFuture<Outcome> earlier = costly.putIfAbsent(identity, outcome);
+        if (earlier == null) {
+            outcome.whenComplete((_, _) -> costly.remove(identity));
+            return false;
+        }
+        charge.add(waiting.bytes());
+        node.scheduler()
+                .spawn(() -> outcome.complete(awaitEarlier(earlier)))
+                .exceptionally(outcome::completeExceptionally);
+        return true;
+    }
+
+    private @Nullable Outcome earlierOutcome(Retry retry) {
+        CompletableFuture<Outcome> earlier = costly.get(retry.identity());
+        if (earlier != null) {
+            return awaitEarlier(earlier);
+        }
+        requireFollowing();
+        try {
+            Table table = node.table(retry.table());
+            Remembered saved = Remembered.find(
+                    node.layers(), table, Key.of(table.hash(), retry.request().key()));
+            return saved != null && saved.isFinal() ? saved.replayFor(retry.request()) : null;
+        } catch (RuntimeException _) {
+            // The table's writer may know better, and otherwise explains the fault.
+            return null;
+        }
+    }
+
+    /** Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early. */
+    private void requireFollowing() {
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        long writeBytes = write.bytes();
-        long bytes = COPIES * writeBytes;
-        Waiting waiting =
-                new Waiting(write, node.nowMillis(), writeBytes, bytes + messageBytes, new CompletableFuture<>());
-        Charge charge = budget.openBeside(waiting.tenant(), messageBytes);
-        CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
+    }
+
+    /** For as long as its sender waits. */
+    private Outcome awaitEarlier(CompletableFuture<Outcome> earlier) {
+        if (!node.scheduler().awaitDone(earlier, Writes.DEADLINE_MILLIS)) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "The write is still under way. Retry it with the same Idempotency-Key.");
+        }
+        return node.await(earlier);
+    }
+
+    private void admit(Waiting waiting, Charge charge, long bytes) {
         if (waiting.mayOvertake()) {
             // The edits that fill the tenant's share may be waiting for this very write.
             charge.force(bytes);
@@ -120,7 +190,6 @@ public final class Committer {
                 }
             });
         }
-        return outcome;
     }
 
     /** An edit whose rows can't be read yet waits apart, since it would hold up and then fail its whole batch. */

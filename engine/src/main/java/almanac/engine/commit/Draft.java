@@ -58,13 +58,15 @@ final class Draft implements AutoCloseable {
     private final Set<String> authorized = new HashSet<>();
     private final Transaction transaction = new Transaction();
     private final Leases outputs;
+    private final Lane lane;
     private Leases.@Nullable Lease room;
     private @Nullable Long requiredTenantId;
     private Table table;
     private Deadlines deadlines;
     private boolean changed;
 
-    Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision, Leases outputs) {
+    Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision, Leases outputs, Lane lane) {
+        this.lane = lane;
         this.outputs = outputs;
         this.node = node;
         this.name = name;
@@ -82,6 +84,11 @@ final class Draft implements AutoCloseable {
 
     Table table() {
         return table;
+    }
+
+    /** For reads that may be many or large. */
+    Lane lane() {
+        return lane;
     }
 
     KeyHash hash() {

@@ -120,11 +120,11 @@ final class EarlyReads {
     }
 
     Map<Key, Value> outcomes(LayerReader layers, Table table, Collection<Key> keys) {
-        return find(layers, table.snapshot().outcomes(), keys, outcomes);
+        return find(layers, table.snapshot().outcomes(), keys, outcomes, Lane.PROMPT);
     }
 
-    Map<Key, Value> entries(LayerReader layers, Table table, Collection<Key> keys) {
-        return find(layers, table.snapshot().edits(), keys, entries);
+    Map<Key, Value> entries(LayerReader layers, Table table, Collection<Key> keys, Lane lane) {
+        return find(layers, table.snapshot().edits(), keys, entries, lane);
     }
 
     /** Moves the keys whose rows in the table's file it knows, or knows to be absent, from {@code keys} to the result. */
@@ -144,9 +144,9 @@ final class EarlyReads {
     }
 
     private static Map<Key, Value> find(
-            LayerReader layers, List<Run> runs, Collection<Key> keys, Map<Key, InRuns> ahead) {
+            LayerReader layers, List<Run> runs, Collection<Key> keys, Map<Key, InRuns> ahead, Lane lane) {
         if (ahead.isEmpty()) {
-            return layers.find(Run.layers(runs), keys, Lane.PROMPT);
+            return layers.find(Run.layers(runs), keys, lane);
         }
         Map<Key, Value> found = new HashMap<>();
         Map<Integer, List<Key>> byRunsRead = new TreeMap<>();
@@ -165,7 +165,7 @@ final class EarlyReads {
         }
 
         byRunsRead.forEach((read, some) ->
-                found.putAll(layers.find(Run.layers(runs.subList(read, runs.size())), some, Lane.PROMPT)));
+                found.putAll(layers.find(Run.layers(runs.subList(read, runs.size())), some, lane)));
         return found;
     }
 

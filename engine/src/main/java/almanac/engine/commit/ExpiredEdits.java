@@ -1,7 +1,6 @@
 package almanac.engine.commit;
 
 import almanac.engine.node.Node;
-import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.format.cells.Key;
@@ -28,7 +27,7 @@ record ExpiredEdits(Node node, Draft draft) {
                                 expire.keys().ends()[index])))
                 .sorted()
                 .toList();
-        Map<Key, Value> entries = node.layers().find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
+        Map<Key, Value> entries = node.layers().find(Run.layers(table.snapshot().edits()), keys, draft.lane());
         if (!entries.isEmpty()) {
             Value cleared =
                     Entry.clear(table.version() + 1, table.schema().cellCount()).encode();

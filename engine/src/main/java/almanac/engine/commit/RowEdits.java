@@ -28,8 +28,10 @@ import almanac.format.keyed.Value;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +66,11 @@ final class RowEdits {
         @Nullable
         String keyInDoubt;
 
-        int edits;
+        /** That of the first edit which is known to fail. */
+        @Nullable
+        AlmanacException refusal;
+
+        int refusedAt = Integer.MAX_VALUE;
         long readBytes;
         long writtenBytes;
 
@@ -80,8 +89,11 @@ final class RowEdits {
     private final List<CellCheck> checks;
     private final EditTags tags;
     private final List<Operation.EditRows> requests;
-    /** The edits of all the requests, in order. */
+    /** The edits of all the requests, in the order in which they are entered. */
     private final List<Edit> all = new ArrayList<>();
+
+    /** Each one's position in its request. */
+    private final List<Integer> positions = new ArrayList<>();
 
     private final Map<Key, Value> written = new TreeMap<>();
     /** For the edits before {@link #readUpTo}, from where that portion began. */
@@ -111,8 +123,30 @@ final class RowEdits {
         EditPolicy policy = node.placement(draft.name()).policy();
         this.checks = table.exists() ? CellCheck.of(policy.effectiveRules(), table.schema()) : List.of();
         this.requests = requests;
-        requests.forEach(rows -> all.addAll(rows.edits()));
+        for (Operation.EditRows rows : requests) {
+            for (int position : orderOf(table, rows.edits())) {
+                all.add(rows.edits().get(position));
+                positions.add(position);
+            }
+        }
         this.tags = new EditTags(node, policy, all.stream().anyMatch(edit -> edit.expiresIn() != null));
+    }
+
+    /** A row's edits keep their order, and go together so that it is read only once. */
+    private static List<Integer> orderOf(Table table, List<Edit> edits) {
+        if (edits.size() == 1) {
+            return List.of(0);
+        }
+        Stream<Integer> asSent = IntStream.range(0, edits.size()).boxed();
+        return edits.stream().noneMatch(Edit::readsRow)
+                ? asSent.toList()
+                : asSent
+                        .collect(Collectors.groupingBy(
+                                at -> keyOf(table, edits.get(at)), LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList();
     }
 
     /** Returns the outcomes of the first requests, and leaves the others for the next commit once this one is large. */
@@ -125,8 +159,7 @@ final class RowEdits {
             int from = next;
             next += rows.edits().size();
             outcomes.add(draft.once(rows.request(), () -> {
-                Entered entered =
-                        enter(rows.request(), from, from + rows.edits().size());
+                Entered entered = enter(rows, from);
                 written.putAll(entered.entries);
                 writtenBytes += entered.writtenBytes;
                 tokens.add(rows.request().token());
@@ -152,10 +185,14 @@ final class RowEdits {
         for (Operation.EditRows rows : requests) {
             idempotencyKeys.add(draft.keyOf(rows.request()));
         }
-        // The rows are read meanwhile, since each may take round trips to the store. Those that were read early take
-        // none,
-        // and a draft that waited even for another task would miss the pack that has called it.
         boolean reads = all.stream().anyMatch(this::readsEntry);
+        if (reads && all.size() > requests.size()) {
+            // The retry of a batch must not wait for rows to learn its outcome.
+            draft.know(earlyReads.outcomes(node.layers(), table, idempotencyKeys));
+            return;
+        }
+        // The rows are read meanwhile, since each may take round trips to the store. Those that were read early take
+        // none, and a draft that waited even for another task would miss the pack that has called it.
         CompletableFuture<Integer> read = reads && !earlyReads.hasEntries()
                 ? node.scheduler().spawn(() -> readFrom(0))
                 : CompletableFuture.completedFuture(reads ? readFrom(0) : all.size());
@@ -182,13 +219,13 @@ final class RowEdits {
             }
         }
         entryKeys.addAll(rowKeys);
-        Set<Key> erased = tags.erasedAmong(layers, table, rowKeys, ObjectStore.Lane.PROMPT);
+        Set<Key> erased = tags.erasedAmong(layers, table, rowKeys, draft.lane());
         Map<Key, byte[]> fileRows = earlyReads.takeFileRows(table, rowKeys);
-        var rows = meanwhile(
-                rowKeys,
-                () -> node.fileRows()
-                        .find(layers, FileRows.Source.of(draft.name(), table), rowKeys, ObjectStore.Lane.PROMPT));
-        Map<Key, Value> entries = earlyReads.entries(layers, table, entryKeys);
+        // In the bulk lane, the table's other writes would wait for as long as a builder takes to open the file.
+        var source = new FileRows.Source(
+                draft.name(), table.snapshot().seed(), table.base().file(), draft.lane() == ObjectStore.Lane.PROMPT);
+        var rows = meanwhile(rowKeys, () -> node.fileRows().find(layers, source, rowKeys, draft.lane()));
+        Map<Key, Value> entries = earlyReads.entries(layers, table, entryKeys, draft.lane());
         fileRows.putAll(node.await(rows));
         return new Saved(entries, fileRows, erased);
     }
@@ -218,19 +255,27 @@ final class RowEdits {
     }
 
     /** Throws the refusal of the first edit that fails. */
-    private Entered enter(Request request, int from, int to) {
+    private Entered enter(Operation.EditRows rows, int from) {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
-        Entered entered = new Entered(request);
+        Entered entered = new Entered(rows.request());
+        int to = from + rows.edits().size();
         for (int next = from; next < to; ) {
+            if (positions.get(next) > entered.refusedAt) {
+                next++;
+                continue;
+            }
             readUpTo = next < readUpTo ? readUpTo : readFrom(next);
             List<Edit> edits = all.subList(next, Math.min(to, readUpTo));
+            int first = next;
             next += edits.size();
             long bytes =
                     Write.bytesOf(edits) + (long) CELL_WORK * table.schema().cellCount() * edits.size();
             work(bytes + (edits.size() > 1 ? readBytes : 0), () -> {
-                edits.forEach(edit -> enter(edit, entered));
+                for (int index = first; index < first + edits.size(); index++) {
+                    enterUnlessRefused(all.get(index), positions.get(index), entered);
+                }
                 return entered;
             });
             long unpaid = COPIES * (writtenBytes + entered.writtenBytes) - paidBytes;
@@ -239,8 +284,12 @@ final class RowEdits {
                 paidBytes += unpaid;
             }
         }
+        if (entered.refusal != null) {
+            throw entered.refusal;
+        }
         if (!entered.outdated.isEmpty()) {
-            throw refusal(all.get(from + entered.outdated.getFirst()).key(), entered.keyInDoubt)
+            Collections.sort(entered.outdated);
+            throw refusal(rows.edits().get(entered.outdated.getFirst()).key(), entered.keyInDoubt)
                     .with("outdated", entered.outdated);
         }
         return entered;
@@ -256,7 +305,23 @@ final class RowEdits {
                                 + Problem.quote(keyInDoubt) + "." + advice);
     }
 
-    private void enter(Edit edit, Entered entered) {
+    private void enterUnlessRefused(Edit edit, int position, Entered entered) {
+        try {
+            if (position < entered.refusedAt) {
+                enter(edit, position, entered);
+            }
+        } catch (AlmanacException e) {
+            entered.refusal = e;
+            entered.refusedAt = position;
+        }
+        if (entered.readBytes > Limits.BATCH_READ_BYTES || entered.writtenBytes > Limits.BATCH_WRITE_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("A batch may patch rows of " + (Limits.BATCH_READ_BYTES >> 20)
+                    + " MiB in all, of which edits may hold " + (Limits.BATCH_WRITE_BYTES >> 20)
+                    + " MiB. Send fewer edits of such wide rows at a time.");
+        }
+    }
+
+    private void enter(Edit edit, int position, Entered entered) {
         int cellCount = table.schema().cellCount();
         Key key = keyOf(table, edit);
         Map<Integer, byte[]> cells = EditedRow.cellsOf(edit, table.schema());
@@ -264,7 +329,6 @@ final class RowEdits {
         byte[] fileRow = saved.fileRows().get(key);
         Row file = Row.decode(fileRow, cellCount);
         Value beforeRequest = written.getOrDefault(key, saved.entries().get(key));
-        int position = entered.edits++;
         if (isOutdated(edit, beforeRequest)) {
             entered.outdated.add(position);
             if (beforeRequest == null) {
@@ -290,11 +354,6 @@ final class RowEdits {
                 .encode();
         entered.writtenBytes += sizeOf(value) - sizeOf(entered.entries.put(key, value));
         entered.readBytes += (fileRow == null ? 0 : fileRow.length) + (builds ? sizeOf(before) : 0);
-        if (entered.readBytes > Limits.BATCH_READ_BYTES || entered.writtenBytes > Limits.BATCH_WRITE_BYTES) {
-            throw ErrorCode.TOO_LARGE.because("A batch may patch rows of " + (Limits.BATCH_READ_BYTES >> 20)
-                    + " MiB in all, of which edits may hold " + (Limits.BATCH_WRITE_BYTES >> 20)
-                    + " MiB. Send fewer edits of such wide rows at a time.");
-        }
     }
 
     private static int sizeOf(@Nullable Value value) {

@@ -14,6 +14,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.protocol.Operation;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,8 @@ import org.slf4j.LoggerFactory;
  * <p>A batch of edits, or a merge, may <em>follow</em> one that is still in flight: it is drafted on that one's snapshot, and its swap
  * requires that one's pointer, which no other swap ever writes. So whatever fences a batch fences all that follow it. A
  * follower that meets any trouble goes back to the queue.
+ *
+ * <p>A costly write that runs out of time would do so on each retry. So it gets one more try, alone and in the bulk lane.
  */
 final class TableWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
@@ -195,9 +199,26 @@ final class TableWriter {
             } catch (RuntimeException | Error e) {
                 // A snapshot that is gone means only that this node's view of the table is too old.
                 Throwable failure = e instanceof MissingObjectException ? tooSlow() : e;
+                if (e instanceof AlmanacException known && known.code() == ErrorCode.UNAVAILABLE) {
+                    moveToBulk(batch, _ -> true);
+                }
                 batch.forEach(waiting -> waiting.outcome().completeExceptionally(failure));
             }
         }
+    }
+
+    /** Takes the costly ones among some writes that were tried in vain, and puts them at the queue's front. */
+    private void moveToBulk(List<Waiting> tried, Predicate<Waiting> which) {
+        for (int index = tried.size() - 1; index >= 0; index--) {
+            Waiting waiting = tried.get(index);
+            if (waiting.isPrompt() && waiting.isCostly() && which.test(waiting) && !isBetterElsewhere()) {
+                queue.addFirst(tried.remove(index).inBulk(node.nowMillis()));
+            }
+        }
+    }
+
+    private boolean isBetterElsewhere() {
+        return !node.files().seemsUp() && node.members().isAnyCommitterFit();
     }
 
     /** While merges are behind, only what may overtake goes. */
@@ -212,7 +233,7 @@ final class TableWriter {
                     .findFirst();
             if (next.isPresent()) {
                 queue.remove(next.get());
-                return List.of(next.get());
+                return new ArrayList<>(List.of(next.get()));
             }
             merges.startDue(
                     requireNonNull(state).table(),
@@ -244,6 +265,7 @@ final class TableWriter {
         return surveyedLoss;
     }
 
+    /** Like those that it calls, it leaves in the batch only the writes that are still to be answered. */
     private void commitDespiteFullStore(List<Waiting> batch) {
         try {
             commitDespiteDamage(batch);
@@ -304,7 +326,7 @@ final class TableWriter {
                 known,
                 waiting.write().operation(),
                 node.settings().seed(),
-                this::draftOn,
+                before -> draftOn(before, waiting.lane()),
                 on -> new TableOperations(node, history, on, merges));
         if (!isPatient(waiting) || !swap(draft, false)) {
             throw tooSlow();
@@ -312,15 +334,14 @@ final class TableWriter {
         return true;
     }
 
-    private Draft draftOn(Committed before) {
-        return new Draft(node, name, before, packs.lastRevision(), packs.outputs());
+    private Draft draftOn(Committed before, Lane lane) {
+        return new Draft(node, name, before, packs.lastRevision(), packs.outputs(), lane);
     }
 
-    private void commit(List<Waiting> batch) {
-        List<Waiting> open = new ArrayList<>(batch);
+    private void commit(List<Waiting> open) {
         while (dropOverdue(open)) {
             Committed before = load();
-            try (Draft draft = draftOn(before);
+            try (Draft draft = draftOn(before, open.getFirst().lane());
                     Charge charge = chargeFor(open)) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().mayFollow() && outcomes.size() == open.size();
@@ -328,6 +349,7 @@ final class TableWriter {
                     answer(open, outcomes);
                 }
             }
+            moveToBulk(open, waiting -> !isPatient(waiting));
         }
     }
 
@@ -342,7 +364,7 @@ final class TableWriter {
         List<Waiting> open = taken(Waiting.takeFollowers(queue, BATCH_BYTES));
         try (Charge charge = chargeFor(open)) {
             if (dropOverdue(open)) {
-                Draft draft = draftOn(ahead.next());
+                Draft draft = draftOn(ahead.next(), Lane.PROMPT);
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 Flight flight = ahead;
                 if (draft.hasChanges()) {
@@ -361,6 +383,7 @@ final class TableWriter {
             // fault.
             LOG.debug("Edits to {} could not follow a commit in flight", name, e);
         } finally {
+            moveToBulk(open, waiting -> !isPatient(waiting));
             Waiting.putBack(open, queue);
         }
     }
@@ -441,7 +464,7 @@ final class TableWriter {
     }
 
     private Flight launch(Draft draft, @Nullable PackedSwap ahead, boolean mayBeFollowed) {
-        Packs.Pack pack = relief == null ? packs.open() : packs.openAlone(relief);
+        Packs.Pack pack = relief == null && draft.lane() == Lane.PROMPT ? packs.open() : packs.openAlone(relief);
         Draft.Placed placed = draft.placeIn(pack);
         Flight flight = new Flight(
                 new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),

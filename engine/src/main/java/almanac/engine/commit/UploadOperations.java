@@ -295,7 +295,7 @@ final class UploadOperations {
         Run change;
         try {
             authorize(upload);
-            change = commit.export().entries(node, upload, table, tags, ObjectStore.Lane.PROMPT);
+            change = commit.export().entries(node, upload, table, tags, draft.lane());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;

@@ -1,5 +1,7 @@
 package almanac.engine.commit;
 
+import almanac.engine.core.Limits;
+import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
@@ -13,8 +15,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A write in a table's queue, with about the memory that it holds, and all that this node has charged for it. */
-record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, CompletableFuture<Outcome> outcome) {
+/**
+ * A write in a table's queue, with about the memory that it holds, and all that this node has charged for it.
+ *
+ * @param lane in which it is read for and saved
+ */
+record Waiting(
+        Write write, long sinceMillis, long bytes, long chargedBytes, Lane lane, CompletableFuture<Outcome> outcome) {
     /**
      * The first write, and those that go with it. Edits and settlements pass each other for that. While an upload's parts are saved they
      * come in turn, and a commit for each run of either would soon fall behind.
@@ -52,7 +59,10 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         List<Waiting> batch = new ArrayList<>();
         int parts = 0;
         for (long bytes = 0;
-                bytes < mostBytes && !queue.isEmpty() && queue.element().isEditOrPart(); ) {
+                bytes < mostBytes
+                        && !queue.isEmpty()
+                        && queue.element().isPrompt()
+                        && queue.element().isEditOrPart(); ) {
             Waiting next = queue.remove();
             batch.add(next.isEdit() ? batch.size() : parts++, next);
             bytes += next.bytes;
@@ -105,14 +115,30 @@ record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, Com
         return write.table().tenant();
     }
 
-    /** Edits go together, as do settlements. Anything else goes alone. */
+    /** Whether it may need far more time than an edit of one row, for which the prompt lane's limits are set. */
+    boolean isCostly() {
+        return bytes > Limits.LIGHT_BYTES
+                || write.operation() instanceof Operation.CommitEdits
+                || (write.operation() instanceof Operation.EditRows rows
+                        && rows.edits().size() > 1);
+    }
+
+    boolean isPrompt() {
+        return lane == Lane.PROMPT;
+    }
+
+    Waiting inBulk(long nowMillis) {
+        return new Waiting(write, nowMillis, bytes, chargedBytes, Lane.BULK, outcome);
+    }
+
+    /** Prompt edits go together, as do settlements. Anything else goes alone. */
     private boolean goesInBatches() {
-        return isEdit() || isSettlement();
+        return isPrompt() && (isEdit() || isSettlement());
     }
 
     /** Whether it may follow a commit in flight, and be followed. A table at its peak has a dozen merges a second. */
     boolean mayFollow() {
-        return isEditOrPart() || write.operation() instanceof Operation.Compact;
+        return isPrompt() && (isEditOrPart() || write.operation() instanceof Operation.Compact);
     }
 
     /** The saving of a part, like the freezing of all, changes no record that an edit reads. */

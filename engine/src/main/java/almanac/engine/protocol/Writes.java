@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.cluster.Call;
 import almanac.engine.cluster.HeavyCalls;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
 public final class Writes {
-    private static final long DEADLINE_MILLIS = 10_000;
+    public static final long DEADLINE_MILLIS = 10_000;
+
+    /** A heavy write has that much longer, since one that is given up on its way never arrives. */
+    private static final long SLOWEST_BYTES_PER_MILLI = 500;
 
     /** An outcome, and the node that decided it. */
     public record Decided(String committer, Outcome outcome) {
@@ -90,9 +94,16 @@ public final class Writes {
         while (true) {
             String committer = choose(write.table(), failed);
             Supplier<@Nullable Outcome> call = () -> heavy
-                    ? HeavyCalls.callOrPassOn(node.members(), committer, write, DEADLINE_MILLIS)
+                    ? HeavyCalls.callOrPassOn(
+                            node.members(), committer, write, DEADLINE_MILLIS + write.bytes() / SLOWEST_BYTES_PER_MILLI)
                     : callOrPassOn(committer, write, deadline);
-            Outcome outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
+            Retry.Reply earlier = heavy && write.operation() instanceof Operation.EditRows rows
+                    ? callOrPassOn(committer, new Retry(write.table(), rows.request()), deadline)
+                    : new Retry.Reply(null);
+            Outcome outcome = earlier == null ? null : earlier.outcome();
+            if (earlier != null && outcome == null) {
+                outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
+            }
             if (outcome != null) {
                 return new Decided(committer, outcome);
             }
@@ -115,9 +126,9 @@ public final class Writes {
         return !node.members().isAnyCommitterFit() && node.members().awaitFitCommitter(deadline - node.nowMillis());
     }
 
-    private @Nullable Outcome callOrPassOn(String committer, Write write, long deadline) {
+    private <R> @Nullable R callOrPassOn(String committer, Call<R> call, long deadline) {
         try {
-            return node.members().call(committer, write, DEADLINE_MILLIS);
+            return node.members().call(committer, call, DEADLINE_MILLIS);
         } catch (AlmanacException e) {
             if (!mayPassOn(e, deadline)) {
                 throw e;

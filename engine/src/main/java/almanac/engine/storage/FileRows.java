@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Limits;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
@@ -122,12 +123,12 @@ public final class FileRows {
 
     /** Looks in the row files alone, for as many of the first keys as have a few megabytes of rows. */
     public Rows findFirst(Source source, Keys keys, Lane lane) {
-        return findFirst(source, keys, /* isNumbered= */ false, lane);
+        return findFirst(source, keys, /* isNumbered= */ false, RowSetHost.REPLY_BYTES, lane);
     }
 
     /** The same, with the rows' numbers. */
     public NumberedRows findNumbered(Source source, Keys keys) {
-        return new NumberedRows(findFirst(source, keys, /* isNumbered= */ true, Lane.BULK));
+        return new NumberedRows(findFirst(source, keys, /* isNumbered= */ true, RowSetHost.REPLY_BYTES, Lane.BULK));
     }
 
     /** The keys of some rows of one row file. The numbers are in order. Only a shard's holders know which of them it has. */
@@ -150,7 +151,7 @@ public final class FileRows {
         return List.of(keys);
     }
 
-    private Rows findFirst(Source source, Keys keys, boolean isNumbered, Lane lane) {
+    private Rows findFirst(Source source, Keys keys, boolean isNumbered, int replyBytes, Lane lane) {
         boolean isFew = keys.count() <= FEW_KEYS;
         KeyHash hash = new KeyHash(source.seed());
         if (source.file().shards() == 1) {
@@ -158,7 +159,7 @@ public final class FileRows {
                     source,
                     0,
                     isFew ? StripeSet.of(keys, hash) : StripeSet.ALL,
-                    subject -> new RowSetHost.Find(subject, keys, isNumbered, RowSetHost.REPLY_BYTES),
+                    subject -> new RowSetHost.Find(subject, keys, isNumbered, replyBytes),
                     lane);
         }
         List<Sharding.Team> teams = hosts.teamsOf(source);
@@ -167,7 +168,7 @@ public final class FileRows {
         Rows[] replies = new Rows[split.pieces().size()];
         Tasks.forEach(scheduler, replies.length, HOSTS_AT_ONCE, index -> {
             SplitKeys.Piece piece = split.pieces().get(index);
-            int bytes = (int) ((long) RowSetHost.REPLY_BYTES * piece.keys().count() / keys.count());
+            int bytes = (int) ((long) replyBytes * piece.keys().count() / keys.count());
             replies[index] = hosts.ask(
                     source,
                     piece.shard(),
@@ -208,7 +209,12 @@ public final class FileRows {
     /** Returns once some nodes answer for these keys from the row files, and throws unless they do within a few seconds. */
     public void awaitOpen(Source source, List<Key> keys) {
         if (!source.file().rowSet().isEmpty()) {
-            findFirst(source, Keys.of(keys.size(), index -> keys.get(index).bytes()), Lane.PROMPT);
+            findFirst(
+                    source,
+                    Keys.of(keys.size(), index -> keys.get(index).bytes()),
+                    /* isNumbered= */ false,
+                    Limits.LIGHT_BYTES,
+                    Lane.PROMPT);
         }
         hosts.noteOpen(source.table());
     }

@@ -137,11 +137,14 @@ final class FakeObjects {
     /** The processes whose probes of the store go unanswered. */
     final Set<Life> outOfReachOf = new HashSet<>();
 
+    /** A slow store needs longer for more than this than the prompt lane waits. */
+    int mostPromptBytes = Integer.MAX_VALUE;
+
     ObjectStore portOf(Life life) {
         return new ObjectStore() {
             @Override
             public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
-                return call("put " + name, () -> {
+                return transfer(lane, content.length, "put " + name, () -> {
                     if (isFull) {
                         throw ErrorCode.STORAGE_FULL.because("the disk is full");
                     }
@@ -156,7 +159,11 @@ final class FakeObjects {
 
             @Override
             public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
-                return call((length == 1 ? "probe " : "get ") + name, () -> range(name, (int) offset, length));
+                return transfer(
+                        lane,
+                        length,
+                        (length == 1 ? "probe " : "get ") + name,
+                        () -> range(name, (int) offset, length));
             }
 
             @Override
@@ -194,6 +201,12 @@ final class FakeObjects {
             @Override
             public boolean seemsWritable() {
                 return !outOfReachOf.contains(life);
+            }
+
+            private <T> CompletableFuture<T> transfer(Lane lane, int bytes, String what, Supplier<T> effect) {
+                return lane == Lane.PROMPT && bytes > mostPromptBytes
+                        ? network.call(life, Network.STORE, what, TIMEOUT_MILLIS, _ -> {})
+                        : call(what, effect);
             }
 
             private <T> CompletableFuture<T> call(String what, Supplier<T> effect) {

@@ -1,0 +1,37 @@
+# On a slow machine, a large batch never ended
+
+Names: slow-batch-never-ended
+State: fixed
+
+## Who found it
+
+CI, on a machine with a load of about 100 on 32 cores. A model showed the causes and fixed them.
+
+## How it showed
+
+In `LargestInputsTest`, a batch of 1,000 patches of ten rows of 1 MiB got 503 on every retry for two minutes. Beside 24 busy loops on three cores, real nodes did the same for as long as they were asked.
+
+## Cause
+
+There were four, and each of the first three is enough.
+
+1. A retry read its first rows before it looked at its key's outcome. Where that took over 10 s, it never learned an outcome that had long been saved.
+2. A retry queued behind its first try, and took memory that this one needed.
+3. Each read and the pack's put had the prompt lane's 3 s, whatever their size. One that was late threw all the work away. The message to the committer had 10 s, whatever its size.
+4. Rows were read again for each few patches, 320 MB in all for rows of 20 MB.
+
+## Fix
+
+A batch's outcome is looked up first. A retry waits for the try that is under way, and a large one isn't even sent meanwhile. A batch or large write that runs out of time gets one more try in the bulk lane,
+with a pack of its own, so that no other table waits. A large message has 2 s more for each megabyte. A row's patches are entered together.
+
+An edit of one row that reads a wide row still has only the prompt lane's time. To give it more would slow every failover down.
+
+## Cost
+
+A batch that reads rows may take a round trip more, and so does a write of over 256 KiB. While the store is down, a batch holds its table's other writes up for a second try.
+A batch that has a faulty edit and is also too large may now be refused for its size.
+
+## Test
+
+`SlowWritesTest`. All its cases but the one about the order of faults fail without the fix.
