@@ -30,11 +30,14 @@ async function lookUp(table, host) {
   }
 }
 
-// Null for a line that is no JSON object, which is passed on as it is.
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d[\d.eE+-]*)/g;
+
+// Null for a line that is no JSON object, which is passed on as it is. Numbers become texts, so that no key is rounded.
 function eventIn(line) {
   try {
     const value = JSON.parse(line);
-    return typeof value === "object" && !Array.isArray(value) ? value : null;
+    if (typeof value !== "object" || Array.isArray(value)) return null;
+    return JSON.parse(line.replace(STRING_OR_NUMBER, (token, number) => (number ? `"${number}"` : token)));
   } catch {
     return null;
   }
