@@ -488,6 +488,28 @@ export function everyday() {
     assert.deepEqual((await cluster.call("GET", "/v1/status")).uploads, []);
   });
 
+  it("fixes a large file's base before it sends its start", async () => {
+    await openTable();
+    await page.route(
+      /\/parts\/1$/,
+      async (route) => {
+        await cluster.call("POST", `${table}/merge`, "host,team,tier\nweb-1,core,merged\n");
+        await route.continue();
+      },
+      { times: 1 },
+    );
+    await page.evaluate(
+      async ([module, path, rows]) => {
+        const { runUpload } = await import(module);
+        // Only its size is large, which is all that calls for the probe.
+        const file = Object.defineProperty(new File([rows], "nightly.csv"), "size", { value: 33 << 20 });
+        await runUpload({ path }, file, {}, () => {}, new AbortController().signal);
+      },
+      ["/web/upload-run.js", table, HOSTS],
+    );
+    assert.equal((await storedRows())[0], "web-1,core,merged");
+  });
+
   it("pages a large table, finds a key, and follows a colleague's edit", async () => {
     await openTable(numberedRows(2500));
     const keys = () => page.locator("td.key").allTextContents();

@@ -156,6 +156,27 @@ export function refusals() {
     await untilAllIsSent();
   });
 
+  for (const [arrives, told, tier] of [
+    [false, "Cancelled. The table is unchanged.", "gold"],
+    [true, "Undo this upload", "tin"],
+  ]) {
+    it(`sends no commit after Cancel, and goes by one that ${arrives ? "had" : "had not"} arrived`, async () => {
+      await openTable();
+      await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
+      await button(`Replace ${name}`).waitFor();
+      await page.route(/\/commit\?/, async (route) => {
+        if (arrives) await route.fetch({ url: route.request().url().replace("wait=false", "wait=true") });
+        await route.abort();
+      });
+      await button(`Replace ${name}`).click();
+      await see("Trying again");
+      await button("Cancel").click();
+      await see(`${told}`);
+      await untilAllIsSent();
+      assert.equal((await storedRows())[0], `web-1,core,${tier}`);
+    });
+  }
+
   it("gives up a history that can't be read only once its user has agreed", async () => {
     await openTable();
     const lost = { status: 503, json: { error: { code: "history_unreadable", message: "It is lost." } } };

@@ -21,7 +21,7 @@ const TIMEOUT_MILLIS = 30_000;
  * @property {Record<string, string>} [headers]
  * @property {string} [expects] a field that a successful reply has if it is Almanac's
  * @property {AbortSignal} [signal] takes the place of the timeout, for a call that may rightly take long
- * @property {AbortSignal} [givenUp] ends the retries of a write that changes no table
+ * @property {AbortSignal} [givenUp] ends the retries of a write, which may have been saved all the same
  * @property {boolean} [startsOver] the write drops a table or makes it anew, and so may give up a history that is lost
  */
 

@@ -34,7 +34,6 @@ addEventListener("pagehide", () => {
  */
 export async function runUpload(table, file, options, onProgress, signal) {
   const kind = await kindOf(file);
-  if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
   const fail = options.dry_run ? failHarmlessly : undefined;
   const path = await open(table, options, signal);
   const headers = {
@@ -44,13 +43,19 @@ export async function runUpload(table, file, options, onProgress, signal) {
     ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
+    // After the opening, which fixes the base.
+    if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
     await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal), signal).catch(failHarmlessly);
     signal.throwIfAborted();
     // Once it is committed, an upload ends without the page, but a preview is of use to nobody else.
     if (!options.dry_run) dependents.delete(path);
-    await write("POST", `${path}/commit`, { query: { wait: false }, body: { parts: 1 }, expects: "upload" }).catch(
-      fail,
-    );
+    const commit = { query: { wait: false }, body: { parts: 1 }, expects: "upload", givenUp: signal };
+    await unlessAborted(write("POST", `${path}/commit`, commit), signal)
+      .catch((error) => {
+        // After Cancel, only the upload's state can tell whether the commit had arrived.
+        if (error !== signal.reason) throw error;
+      })
+      .catch(fail);
   } catch (error) {
     abort(path).catch(() => {});
     throw error;
