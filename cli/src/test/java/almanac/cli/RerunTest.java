@@ -172,10 +172,10 @@ class RerunTest {
         table.replace(Csv.of("sku,note\nk1,old\n"));
         Installation.Running slow = almanac.start(
                 Map.of("XDG_STATE_HOME", state.toString()),
-                "upload acme/two-pipes - --merge < <(until [ -e two-pipes.go ]; do sleep 0.05; done; cat rerun-a.csv)");
+                "upload acme/two-pipes - --merge < <(cat rerun-a.csv; until [ -e two-pipes.go ]; do sleep 0.05; done)");
         try {
             Installation.await("its upload is open", () -> table.uploads().size() == 2);
-            assertThat(upload("acme/two-pipes - --merge < <(cat rerun-b.csv)")
+            assertThat(upload("acme/two-pipes - --merge < <(cat rerun-a.csv)")
                             .expect(Exit.OK)
                             .err())
                     .doesNotContain("Taking the base");

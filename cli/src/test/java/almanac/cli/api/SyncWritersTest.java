@@ -334,9 +334,12 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
-    void partThatIsCutToNothingBesideItsMarkerIsNotLeftOut() {
+    void partThatIsCutToNothingBesideItsMarkerIsNotLeftOut() throws InterruptedException {
         export(1);
         pass(prefix(), "");
+        export(2);
+        // A bucket's times count whole seconds.
+        Thread.sleep(1100);
         s3.put(key(3), "");
         assertThat(pass(prefix(), "")).isEqualTo(Result.WAITING);
         assertHolds(1);
