@@ -42,8 +42,8 @@ final class Delivery {
         begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
     }
 
-    UploadResult send(Origin.Found found, String tag, String lastTag) throws IOException {
-        return send(found, begun.source(tag).ifSource(lastTag));
+    UploadResult send(Origin.Found found, String tag, String condition) throws IOException {
+        return send(found, begun.source(tag).ifSource(condition));
     }
 
     /** The files' order only chooses among differing rows of a key that is in several of them. Dry runs tell whether there are any. */

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one table current. All that it must remember is in the table's {@link Note}. The table's tag is read before the source,
+ * Keeps one table current. All that it must remember is in the table's {@link Note}. That is read before the source,
  * and the upload commits only if the table still has it. So whoever commits has read the source after the last commit, however many
  * run or are killed. One thread at a time.
  */
@@ -128,7 +128,7 @@ final class Feed {
                 note.keep(found.stamp(), note.sighting());
                 return nothingNew();
             }
-            UploadResult result = delivery.send(found, found.stamp().newTag(address), note.tag());
+            UploadResult result = delivery.send(found, found.stamp().newTag(address), note.condition());
             return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
             if (isLasting(e)) {

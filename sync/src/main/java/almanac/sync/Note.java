@@ -34,9 +34,9 @@ final class Note {
         sighting = both.length == 2 ? both[1] : "";
     }
 
-    /** The table's, whoever gave it. Empty if there is none. */
-    String tag() {
-        return info == null ? "" : info.source().orElse("");
+    /** The {@code if_source} that holds until another process changes this note. */
+    String condition() {
+        return "sync_note:" + text.split(" ", 2)[0];
     }
 
     /** Of the last file that was sent, with the hint under which its bytes were last read. */

@@ -123,7 +123,10 @@ public final class Sources {
                     throw new IllegalArgumentException(
                             "the option " + name + " must be a text, a number, true, false or a list of texts");
                 }
-                options = leftOut.contains(name) ? options : options.plus(name, value.asString());
+                // The file would only come again, with a base that lies after the write that it was refused for.
+                boolean refusesInVain =
+                        name.equals("on_conflict") && value.asString().equals("refuse");
+                options = leftOut.contains(name) || refusesInVain ? options : options.plus(name, value.asString());
             }
         }
         return options;

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** {@code almanac sync}. Most passes are made by a new instance, as after a kill. */
@@ -168,6 +170,33 @@ class SyncTest extends ApiContract {
         };
         assertThat(sync(url(), ",'options':{'on_clash':'file'}").once()).isTrue();
         assertThat(rows()).containsExactly("a,9", "b,2", "c,7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"source=ticket,rebase", "'',refuse"})
+    void mergeThatIsSavedDuringAPassStaysWhateverItsTagOrOnConflict(String query, String onConflict) {
+        publish(A);
+        pass(url());
+        publish(B);
+        meanwhile.add(
+                () -> http.post(table + "/merge?" + query, "sku,price\na,9\n").ok());
+        assertThat(sync(url(), ",'options':{'on_conflict':'" + onConflict + "'}")
+                        .once())
+                .isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @Test
+    void slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack() {
+        String merges = ",'options':{'mode':'merge'}";
+        replace("source=tool", A).ok();
+        publish(B);
+        meanwhile.add(() -> {
+            assertThat(sync(url(), merges).once()).isTrue();
+            http.post(table + "/merge?source=tool", "sku,price\na,9\n").ok();
+        });
+        assertThat(sync(url(), merges).once()).isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2");
     }
 
     @Test

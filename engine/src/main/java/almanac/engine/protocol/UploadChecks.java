@@ -120,7 +120,8 @@ public final class UploadChecks {
     private void requireSource(Table current) {
         String wanted = options.ruleOptions().ifSource();
         String source = current.deliveries().source();
-        if (wanted != null && !wanted.equals(source)) {
+        if (wanted != null
+                && !current.deliveries().meets(wanted, options.ruleOptions().source())) {
             AlmanacException refusal = ErrorCode.SOURCE_CHANGED.because(
                     "The table has "
                             + (source.isEmpty() ? "no source" : "the source " + Problem.quote(source))

@@ -19,6 +19,20 @@ public record Deliveries(String source, String syncNote, long replacedMillis, lo
     /** As every release's sync writes them: a UUID, a digest of the source's address, and more. */
     private static final Pattern TAG_OF_SYNC = Pattern.compile("[0-9a-f-]{36} [0-9a-f]{32} [0-9a-f]{32}[ :].*");
 
+    private static final String OF_NOTE = "sync_note:";
+
+    /**
+     * Whether an upload with that tag finds its {@code if_source}. A sync names the first word of its note instead of the table's tag,
+     * which others may change, and change back.
+     */
+    public boolean meets(String wanted, @Nullable String tag) {
+        return wanted.startsWith(OF_NOTE)
+                        && tag != null
+                        && TAG_OF_SYNC.matcher(tag).matches()
+                ? wanted.equals(OF_NOTE + syncNote.split(" ", 2)[0])
+                : wanted.equals(source);
+    }
+
     public Deliveries from(String tag) {
         return new Deliveries(tag, TAG_OF_SYNC.matcher(tag).matches() ? tag : syncNote, replacedMillis, refusedMillis);
     }
