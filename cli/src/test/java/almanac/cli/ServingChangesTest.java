@@ -8,10 +8,13 @@ import almanac.cli.cluster.MemberChanges;
 import almanac.cli.terminal.Exit;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
+import almanac.engine.members.Requests;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
+import almanac.server.node.ClusterCalls;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.net.Socket;
@@ -153,6 +156,24 @@ class ServingChangesTest {
 
         removal.finish().expect(Exit.OK);
         assertThat(LocalCluster.open(config.folder()).config().settings()).containsEntry("history_uploads", "4");
+    }
+
+    @Test
+    void removedNodeThatRunsOnAnswersNoRowsOverResp() throws Exception {
+        ClusterConfig config = cluster.config();
+        NodeConfig removed = config.node("serve-2");
+        try (ClusterCalls calls = new ClusterCalls(config, PeerNetwork.forOperator(config))) {
+            calls.request(new Requests.Remove(removed.id(), false, false));
+        }
+
+        Installation.await("it refuses", () -> {
+            try (Socket resp = new Socket(removed.host(), removed.respPort())) {
+                resp.getOutputStream()
+                        .write(("AUTH " + config.adminToken() + "\r\nLOOKUP acme/t 0 a\r\nQUIT\r\n").getBytes(UTF_8));
+                return new String(resp.getInputStream().readAllBytes(), UTF_8)
+                        .contains("-UNAVAILABLE " + Roster.RETIRED);
+            }
+        });
     }
 
     private void changeASetting() throws IOException {

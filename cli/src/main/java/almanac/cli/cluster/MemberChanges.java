@@ -13,6 +13,7 @@ import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
+import almanac.server.config.SecretFile;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
 import almanac.server.node.OperatorMap;
@@ -176,6 +177,7 @@ public final class MemberChanges implements AutoCloseable {
 
     public void rotateAdminToken() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
+        nameThoseAway(cluster, cluster.adminTokenFile());
         try (OperatorMap map = new OperatorMap(cluster, PeerNetwork.forOperator(cluster))) {
             Consumer<String> revoke = old -> {
                 Token replaced = Token.ofReplacedAdmin(old);
@@ -188,8 +190,18 @@ public final class MemberChanges implements AutoCloseable {
     /** Restarts the pointer nodes, one at a time. */
     public void rotateSecret() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
+        nameThoseAway(cluster, cluster.secretFile());
         new Rotation(cluster, machines, log, _ -> {})
                 .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, true).roll(cluster));
+    }
+
+    private void nameThoseAway(ClusterConfig inService, SecretFile rotated) {
+        for (NodeConfig node : members().nodes()) {
+            if (inService.named(List.of(node.id())).isEmpty()) {
+                log.accept(node.id() + " is away and was replaced, so it is left out. Copy the new "
+                        + rotated.path().getFileName() + " to it before it returns.");
+            }
+        }
     }
 
     private ClusterConfig members() {

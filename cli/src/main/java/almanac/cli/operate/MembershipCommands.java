@@ -162,7 +162,7 @@ final class MembershipCommands {
             }
             output.result(
                     Map.of("rotated", which),
-                    () -> "Every node has the new " + which.replace('-', ' ') + ", and refuses the old one.");
+                    () -> "Every running node has the new " + which.replace('-', ' ') + ", and refuses the old one.");
         }
     }
 }

@@ -45,9 +45,9 @@ public final class Elders {
 
     record Vouched(Grant grant, long revision, long tenantGeneration) {}
 
-    /** Without a table, it only asks whether the node has a map. */
+    /** Without a table, it only asks whether the node has a map. The asker can't tell whether its admin tokens still hold. */
     @JsonTypeName("locate")
-    record Locate(@Nullable TableName table, long minVersion) implements Call<Located> {
+    record Locate(@Nullable TableName table, long minVersion, List<String> adminCredentials) implements Call<Located> {
         @Override
         public Class<Located> replyType() {
             return Located.class;
@@ -111,7 +111,7 @@ public final class Elders {
     public boolean standIn() {
         if (othersHadOneAtMillis == null
                 && !catalog.servesLookups()
-                && ask(new Locate(null, 0), wholeMaps("")) != null) {
+                && ask(new Locate(null, 0, tokens.adminCredentials()), wholeMaps("")) != null) {
             othersHadOneAtMillis = node.nowMillis();
         }
         return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis) && barrier() != null;
@@ -141,7 +141,9 @@ public final class Elders {
     /** Null if this node has a map, or no other can say. */
     @Nullable
     Located find(TableName table, long minVersion) {
-        Located located = isStranded() ? ask(new Locate(table, minVersion), wholeMaps(table.toString())) : null;
+        Located located = isStranded()
+                ? ask(new Locate(table, minVersion, tokens.adminCredentials()), wholeMaps(table.toString()))
+                : null;
         return located == null || !isStranded()
                 ? null
                 : new Located(
@@ -205,6 +207,9 @@ public final class Elders {
     private Located locate(Locate asked) {
         if (!catalog.hasSynced() || !catalog.isWhole()) {
             throw ErrorCode.UNAVAILABLE.because("This node has no whole map.");
+        }
+        if (asked.adminCredentials().stream().anyMatch(tokens::isReplaced)) {
+            throw ErrorCode.UNAVAILABLE.because("That node takes an admin token that was replaced.");
         }
         TableName table = asked.table();
         if (table == null) {

@@ -66,12 +66,22 @@ public final class Tokens {
                 .toList();
     }
 
+    /** Of the admin tokens in this node's files, the current one first; any thread. */
+    public List<String> adminCredentials() {
+        return admins.stream().map(admin -> admin.grant().credential()).toList();
+    }
+
+    /** Whether a rotation has ended that admin token. A node that was away then still has it in its file. Any thread. */
+    public boolean isReplaced(String adminCredential) {
+        return revocations.hasHeardOf(adminCredential) || catalog.get(Token.FAMILY, adminCredential) != null;
+    }
+
     /** What this node knows of a token; any thread. Null means that {@link #authenticate} must decide. */
     public @Nullable Grant recognize(String token) {
         byte[] hash = Sha256.of(token);
         Admin admin = adminWith(hash);
         if (admin != null) {
-            return admin.grant();
+            return isReplaced(admin.grant().credential()) ? null : admin.grant();
         }
         String id = idOf(token);
         // By then the copies of an earlier tenant with the same name have stopped answering.
@@ -86,7 +96,7 @@ public final class Tokens {
         if (grant.access() == Grant.Access.ADMIN) {
             for (Admin admin : admins) {
                 if (admin.grant() == grant) {
-                    return true;
+                    return !isReplaced(grant.credential());
                 }
             }
             return false;
@@ -136,6 +146,10 @@ public final class Tokens {
             catalog.sync();
         }
         Grant grant = recognize(token);
+        if (grant == null && adminWith(Sha256.of(token)) != null) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    "A rotation has ended this admin token. Put a newer one in this node's admin.token, and send that.");
+        }
         if (grant == null) {
             throw ErrorCode.UNAUTHORIZED.because(
                     isSuspended(token)

@@ -68,12 +68,7 @@ class RevocationsTest {
             Network.Hold swap = scene.network.holdRequests(starting("swap table/"));
             CompletableFuture<?> edit = scene.front.serve(engine -> Scene.edit(engine, TABLE, caller, PATCH));
             scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
-            Token replaced = Token.ofReplacedAdmin("admin");
-            scene.call(engine -> {
-                Catalog catalog = engine.node().catalog();
-                return catalog.swap(new Transaction()
-                        .replace(catalog.read(Token.FAMILY, replaced.grant().credential()), replaced));
-            });
+            replaceTheAdminToken(scene);
             swap.release();
 
             assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(edit));
@@ -234,6 +229,29 @@ class RevocationsTest {
             assertRefused(ErrorCode.STORAGE_FULL, () -> make(scene, manager, "last", null));
             boolean holds = scene.call(engine -> engine.tokens().stillHolds(connected));
             assertThat(holds).isFalse();
+        });
+    }
+
+    @Test
+    void nodeThatMissedARotationRefusesTheOldAdminToken() {
+        Scene.small(scene -> {
+            Tokens tokens = scene.cluster.machine("serve-1").engine.tokens();
+            Grant connected = tokens.recognize("admin");
+
+            replaceTheAdminToken(scene);
+            scene.outside.sleep(1000);
+
+            assertThat(tokens.recognize("admin")).isNull();
+            assertThat(tokens.stillHolds(connected)).isFalse();
+        });
+    }
+
+    static void replaceTheAdminToken(Scene scene) {
+        Token replaced = Token.ofReplacedAdmin("admin");
+        scene.call(engine -> {
+            Catalog catalog = engine.node().catalog();
+            return catalog.swap(new Transaction()
+                    .replace(catalog.read(Token.FAMILY, replaced.grant().credential()), replaced));
         });
     }
 

@@ -448,6 +448,17 @@ class StrandedNodesTest {
         });
     }
 
+    @Test
+    void forwardsNothingWhileItTakesAnAdminTokenThatWasReplaced() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            RevocationsTest.replaceTheAdminToken(scene);
+            Machine stranded = restartWithoutTheMap(scene);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, stranded, TABLE, 0));
+        });
+    }
+
     private static Tokens.Issued issue(Scene scene) {
         return scene.call(engine ->
                 engine.tokens().issue(Grant.ADMIN, new TokenOrder(TABLE.tenant(), Grant.Access.READ), "key", "salt"));

@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeStatus {
     static final String SLOW = "slow";
     static final String DISK_STALLED = "disk_stalled";
+    static final String OLD_ADMIN_TOKEN = "has_old_admin_token";
     static final String CUT_OFF_FROM = "cut_off_from";
 
     private static final long ASK_MILLIS = 1000;
@@ -261,6 +262,9 @@ final class NodeStatus {
         status.put("digest", roster.file().digest());
         status.put("own_digest", roster.file().digestFor(self.id()));
         status.put("secrets_digest", roster.secretsDigest());
+        status.put(
+                OLD_ADMIN_TOKEN,
+                engine.tokens().isReplaced(engine.tokens().adminCredentials().getFirst()));
         status.put("needs_restart", roster.needsRestart());
         status.put("release", Versions.RELEASE);
         return status;

@@ -271,7 +271,7 @@ public final class RunningNode implements AutoCloseable {
         if (self.has(Role.SERVE)) {
             int count = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
             respLoops = PeerNetwork.eventLoops(count);
-            RespServer resp = new RespServer(self, network, engine);
+            RespServer resp = new RespServer(self, network, engine, status::refusal);
             operations.addMetrics(resp.metrics());
             var _ = resp.listenOnceLoaded(respLoops, count, idle).thenRun(door::open);
         } else {

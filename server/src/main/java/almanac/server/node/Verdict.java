@@ -100,6 +100,9 @@ record Verdict(StandIns nodes, List<Wait> waits) {
             return Optional.of(node.id() + " doesn't reach the "
                     + StandIns.unreachedBy(report).getFirst() + ".");
         }
+        if (Boolean.TRUE.equals(StandIns.detail(report, "config", NodeStatus.OLD_ADMIN_TOKEN))) {
+            return Optional.of(node.id() + " missed a rotation. Copy admin.token to it.");
+        }
         if (Boolean.TRUE.equals(report.details().get(NodeStatus.SLOW))) {
             return Optional.of(node.id() + " is slow.");
         }

@@ -16,6 +16,7 @@ import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A serving node's RESP port. */
 public final class RespServer {
@@ -27,8 +28,11 @@ public final class RespServer {
     private final PeerNetwork network;
     private final Engine engine;
     private final RespMetrics metrics;
+    private final Supplier<@Nullable String> refusal;
 
-    public RespServer(NodeConfig self, PeerNetwork network, Engine engine) {
+    /** @param refusal why the node won't work until the operator steps in */
+    public RespServer(NodeConfig self, PeerNetwork network, Engine engine, Supplier<@Nullable String> refusal) {
+        this.refusal = refusal;
         this.self = self;
         this.network = network;
         this.engine = engine;
@@ -85,7 +89,7 @@ public final class RespServer {
     private void takeOver(NetSocket socket, Turn turn, IdleConnections idle) {
         ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
         RespConnection connection =
-                new RespConnection(new Session(engine, turn.out, metrics), turn, vertxHandler.channel());
+                new RespConnection(new Session(engine, turn.out, metrics, refusal), turn, vertxHandler.channel());
         // A command is answered within seconds, so a connection that is in use is never the oldest.
         idle.watch(vertxHandler.channel(), () -> true, connection::keepsInput, connection::payer);
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);

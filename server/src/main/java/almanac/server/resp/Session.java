@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's commands that read no rows, and what they have set. It belongs to the connection's event loop. */
@@ -57,6 +58,8 @@ final class Session {
     private final Engine engine;
     private final RespWriter out;
     private final RespMetrics metrics;
+    private final Supplier<@Nullable String> nodesRefusal;
+    private @Nullable String refusal;
     private @Nullable Grant grant;
     private @Nullable Transaction open;
 
@@ -68,7 +71,8 @@ final class Session {
     private boolean anyOrder;
     private boolean quit;
 
-    Session(Engine engine, RespWriter out, RespMetrics metrics) {
+    Session(Engine engine, RespWriter out, RespMetrics metrics, Supplier<@Nullable String> nodesRefusal) {
+        this.nodesRefusal = nodesRefusal;
         this.engine = engine;
         this.out = out;
         this.metrics = metrics;
@@ -79,6 +83,9 @@ final class Session {
     }
 
     Grant requireToken() {
+        if (refusal != null) {
+            throw ErrorCode.UNAVAILABLE.because(refusal + ".");
+        }
         if (grant == null) {
             throw ErrorCode.UNAUTHORIZED.because("This connection has no valid token. Send AUTH with one.");
         }
@@ -125,8 +132,9 @@ final class Session {
         running = null;
     }
 
-    /** Called before each run of commands, so that revoking a token ends its use on open connections too. */
+    /** Called before each run of commands, so that revoking a token or removing the node ends reads on open connections too. */
     void checkToken() {
+        refusal = nodesRefusal.get();
         if (grant != null && !engine.tokens().stillHolds(grant)) {
             grant = null;
         }

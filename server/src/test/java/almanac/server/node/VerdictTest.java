@@ -87,6 +87,14 @@ class VerdictTest {
         assertThat(nodes.canSpare(builder, null)).isFalse();
     }
 
+    @Test
+    void nodeThatMissedARotationIsNamed() {
+        Report returned = with("config", Map.of(NodeStatus.OLD_ADMIN_TOKEN, true));
+
+        assertThat(verdict(Map.of("a", LEADER, "b", FOLLOWER, "c", returned)))
+                .containsExactly("degraded", List.of("c missed a rotation. Copy admin.token to it."));
+    }
+
     private static Report with(String field, Object value) {
         return new Report(true, false, 0, 1, List.of(), Map.of(field, value));
     }
