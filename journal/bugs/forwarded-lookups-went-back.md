@@ -45,8 +45,8 @@ Such a node had no floor at all. Another model found three ways for it to go bac
 
 One revision for all tables was dropped: mirrors stop at different revisions when the pointer service dies, so the node that is furthest on could forward nothing.
 
-**This costs availability.** While the whole pointer service is down, a node that has rebooted, one that doesn't serve and has restarted, and one that restarts while the store is down too, no longer forward. 0.3.0-preview promised both that they do and that they never go back.
-After a reboot both can't hold: the node's own copy may have been the only one to hear of the last commit, and nothing in reach tells. For a node that doesn't serve, asking every serving node or a note of its own would often do. Neither was built.
+**This costs availability.** While the whole pointer service is down, a node that has rebooted, and one that restarts while the store is down too, no longer forward. 0.3.0-preview promised both that they do and that they never go back.
+After a reboot both can't hold: the node's own copy may have been the only one to hear of the last commit, and nothing in reach tells. A node that doesn't serve [keeps a note too](restarted-node-stopped-forwarding.md).
 The nodes that lived on still answer, and so do serving processes that restart with their notes.
 
 The note grows by 256 KiB, and each commit costs a copy one hash and one store.

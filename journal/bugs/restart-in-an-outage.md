@@ -1,6 +1,6 @@
 # A serving node that restarted in an outage answered only 503
 
-Names: restart-in-an-outage, r2-vserve-1
+Names: restart-in-an-outage
 State: open
 
 ## Who found it
@@ -22,7 +22,7 @@ It [asks the nodes that lived on, and forwards](../slow-nodes.md#a-node-that-sta
 The bug stays open where every copy's machine reboots, or where both services are down. A second model checked the argument. A rebooted node can't tell its disk from an older one, nor learn what it has answered since, so any answer could go backward. The copies' last edits may also be nowhere but in the store.
 
 For the same reason, a node without a map [no longer forwards](forwarded-lookups-went-back.md#a-node-that-starts-without-a-barrier) while no node reaches the pointer service.
-A tester, which is a model, showed that on real processes. Such a node also opened its RESP port, and waited for a barrier of its own before each refusal. It now does neither. For nodes that don't serve, a note in `/dev/shm` could bring the forwarding back after a restart. That was not built.
+A tester, which is a model, showed that on real processes. Such a node also opened its RESP port, and waited for a barrier of its own before each refusal. It now does neither. A node that doesn't serve [forwards again after a restart](restarted-node-stopped-forwarding.md), though not after a reboot.
 
 ## Cost
 

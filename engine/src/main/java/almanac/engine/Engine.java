@@ -133,9 +133,9 @@ public final class Engine {
         resumption = new Resumption(node, revocations, budget, proof);
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
-        elders = new Elders(node, tokens, revocations);
+        elders = new Elders(node, tokens, revocations, resumption);
 
-        lookups = new Lookups(node, copies, rowSets, rates, budget, elders);
+        lookups = new Lookups(node, copies, resumption, rowSets, rates, budget, elders);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);

@@ -3,7 +3,7 @@ package almanac.engine.copy;
 import almanac.engine.core.TableName;
 
 /**
- * What a serving process leaves of its {@link Floors} to the next, which may have to answer without a barrier. Each figure is a revision of the
+ * What a process leaves of its {@link Floors} to the next, which may have to answer without a barrier. Each figure is a revision of the
  * map by which the version was committed, and may be later than need be. Tasks only.
  */
 public interface FloorNotes {
@@ -13,17 +13,6 @@ public interface FloorNotes {
         OWN,
         OTHER
     }
-
-    /** For a node that never answers without a barrier. */
-    FloorNotes NONE = new FloorNotes() {
-        @Override
-        public void leave(Source source, TableName table, long revision) {}
-
-        @Override
-        public long inherited(Source source, TableName table) {
-            return 0;
-        }
-    };
 
     /** Before any client can get that version. */
     void leave(Source source, TableName table, long revision);

@@ -36,8 +36,8 @@ public final class Floors {
     private volatile long newestRevision;
 
     /** For a node that doesn't serve. */
-    public Floors(Catalog catalog, Settings settings) {
-        this(catalog, settings, _ -> null, FloorNotes.NONE);
+    public Floors(Catalog catalog, Settings settings, FloorNotes notes) {
+        this(catalog, settings, _ -> null, notes);
     }
 
     Floors(Catalog catalog, Settings settings, Function<TableName, @Nullable Copy> copies, FloorNotes notes) {

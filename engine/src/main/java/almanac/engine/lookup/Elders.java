@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a node forward lookups that has started while the pointer service or the store is down, and so has no map. It asks the
  * nodes that lived on whose a token is and where a table is, until it has a map of its own, or by {@link Resumption}.
- * One of them must pass a barrier for it, since nothing else tells how far this node's earlier answers went. Tasks only.
+ * Unless its last process has noted how far its answers went, one of them must pass a barrier for it. Tasks only.
  */
 public final class Elders {
     /** A start that is merely slow needs none of this. */
@@ -56,9 +56,9 @@ public final class Elders {
 
     record Located(Whereabouts whereabouts, long tenantGeneration) {}
 
-    /** The reply is a revision that covers all that was committed before the call. */
+    /** The reply is a revision that covers all that was committed before the call. The asker's proof on any other machine is void by then. */
     @JsonTypeName("pass-barrier")
-    record Barrier() implements Call<Long> {
+    record Barrier(String asker, int machine) implements Call<Long> {
         @Override
         public Class<Long> replyType() {
             return Long.class;
@@ -69,6 +69,7 @@ public final class Elders {
     private final Catalog catalog;
     private final Tokens tokens;
     private final Revocations revocations;
+    private final Resumption resumption;
     private final Losses losses;
     private final long startMillis;
     private final Map<Call<?>, CompletableFuture<?>> remembered = new HashMap<>();
@@ -79,11 +80,12 @@ public final class Elders {
     private @Nullable Long othersHadOneAtMillis;
     private @Nullable Long barrierRevision;
 
-    public Elders(Node node, Tokens tokens, Revocations revocations) {
+    public Elders(Node node, Tokens tokens, Revocations revocations, Resumption resumption) {
         this.node = node;
         this.catalog = node.catalog();
         this.tokens = tokens;
         this.revocations = revocations;
+        this.resumption = resumption;
         this.losses = new Losses(catalog);
         this.startMillis = node.nowMillis();
     }
@@ -91,8 +93,9 @@ public final class Elders {
     public void start() {
         node.calls().answer(Vouch.class, this::vouch);
         node.calls().answer(Locate.class, this::locate);
-        node.calls().answer(Barrier.class, _ -> {
+        node.calls().answer(Barrier.class, asked -> {
             catalog.sync();
+            resumption.runs().endIfElsewhere(asked.asker(), asked.machine());
             return catalog.revision();
         });
         node.scheduler().start("forget what others said", () -> {
@@ -151,10 +154,15 @@ public final class Elders {
                         tenantGenerations.getOrDefault(table.tenant(), located.tenantGeneration()));
     }
 
-    /** Where another node's mirror was after a barrier since this process started. Null until one has passed it. */
+    /** Where another node's mirror was after a barrier since this process started, or 0 if the floors do without. Null until either holds. */
     @Nullable
     Long barrier() {
-        Long passed = barrierRevision != null ? barrierRevision : ask(new Barrier(), wholeMaps(""));
+        if (resumption.hasInheritedFloors()) {
+            return 0L;
+        }
+        Long passed = barrierRevision != null
+                ? barrierRevision
+                : ask(new Barrier(node.id(), resumption.machine()), wholeMaps(""));
         if (passed != null) {
             barrierRevision = passed;
         }

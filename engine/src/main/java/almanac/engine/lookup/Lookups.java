@@ -8,6 +8,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.copy.AwaitedVersions;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.Copy;
+import almanac.engine.copy.FloorNotes;
 import almanac.engine.copy.Floors;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -53,11 +54,18 @@ public final class Lookups {
     private final @Nullable OwnShards ownShards;
 
     /** {@code copies} is null on a node that doesn't serve. */
-    public Lookups(Node node, @Nullable Copies copies, OpenRowSets sets, Rates rates, Budget budget, Elders elders) {
+    public Lookups(
+            Node node,
+            @Nullable Copies copies,
+            FloorNotes notes,
+            OpenRowSets sets,
+            Rates rates,
+            Budget budget,
+            Elders elders) {
         this.elders = elders;
         this.node = node;
         this.copies = copies;
-        this.floors = copies == null ? new Floors(node.catalog(), node.settings()) : copies.floors();
+        this.floors = copies == null ? new Floors(node.catalog(), node.settings(), notes) : copies.floors();
         this.rates = rates;
         this.budget = budget;
         this.losses = new Losses(node.catalog());

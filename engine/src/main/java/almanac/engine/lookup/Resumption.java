@@ -25,13 +25,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a serving node that starts while the pointer service or the store is down answer from its own copies, labelled stale.
- * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one. See
- * journal/restart-in-outage.md. Tasks only.
+ * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one.
+ * Any other node keeps only its floors there, by which its next process forwards. See journal/restart-in-outage.md. Tasks only.
  */
 public final class Resumption implements Standstills, FloorNotes {
 
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
+    private static final String BEGIN_RUN = "begin a run";
     private static final long PAUSE_MILLIS = 1000;
 
     /** Where the others lack nothing, this start may only be slow, and forwarding gives fresher answers. */
@@ -43,6 +44,7 @@ public final class Resumption implements Standstills, FloorNotes {
     private final Proof proof;
     private final MapLoans loans;
     private final ServingRuns runs;
+    private final int machine;
 
     private @Nullable Watermark watermark;
     private Set<Long> inherited = Set.of();
@@ -50,7 +52,7 @@ public final class Resumption implements Standstills, FloorNotes {
     /** The last process's, which takes this one's floors until it has a watermark of its own. */
     private @Nullable Watermark takenOver;
 
-    /** Null unless this process has borrowed its map. */
+    /** Null unless this process goes by the last one's proof. */
     private volatile @Nullable Watermark inheritedFloors;
 
     private long newestFloor;
@@ -62,23 +64,28 @@ public final class Resumption implements Standstills, FloorNotes {
         this.proof = proof;
         this.loans = new MapLoans(node, budget);
         this.runs = new ServingRuns(node);
+        this.machine = Watermark.leftIn(proof)
+                .map(left -> new ServingRun(left.run()).machine())
+                .orElseGet(proof::machine);
     }
 
-    /** A node without copies only lends its map. */
     public void start(@Nullable Copies copies) {
         loans.start();
         runs.start();
+        catalog.onReload(() -> {
+            if (watermark != null) {
+                watermark.enterEra(era());
+            }
+        });
         if (copies == null) {
+            node.scheduler()
+                    .start("inherit the floors", () -> Watermark.leftIn(proof).ifPresent(this::inheritFloorsWhenDue));
+            node.scheduler().start(BEGIN_RUN, this::beginRunWithoutCopies);
             return;
         }
         catalog.beforeChanges(changes -> {
             if (watermark != null) {
                 watermark.note(changes);
-            }
-        });
-        catalog.onReload(() -> {
-            if (watermark != null) {
-                watermark.enterEra(era());
             }
         });
         node.scheduler().start("resume", () -> Watermark.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
@@ -89,9 +96,22 @@ public final class Resumption implements Standstills, FloorNotes {
         ServingRun run = Watermark.leftIn(proof)
                 .map(left -> new ServingRun(left.run()))
                 .filter(left -> left.equals(catalog.get(ServingRun.FAMILY, node.id())))
-                .orElseGet(runs::begin);
+                .orElseGet(() -> runs.begin(machine));
         watermark = current().next(proof, run.id(), era(), catalog.revision(), newestFloor);
         takenOver = null;
+    }
+
+    int machine() {
+        return machine;
+    }
+
+    ServingRuns runs() {
+        return runs;
+    }
+
+    /** Whether {@link #inherited} covers all that earlier processes have answered, so that it takes no barrier to forward. */
+    boolean hasInheritedFloors() {
+        return inheritedFloors != null;
     }
 
     @Override
@@ -102,7 +122,8 @@ public final class Resumption implements Standstills, FloorNotes {
 
     @Override
     public long inherited(Source source, TableName table) {
-        return inheritedFloors == null ? 0 : inheritedFloors.floor(source, hash(table.toString()));
+        Watermark floors = inheritedFloors;
+        return floors == null ? 0 : floors.floor(source, hash(table.toString()));
     }
 
     /** The one that the next process would find. */
@@ -133,6 +154,35 @@ public final class Resumption implements Standstills, FloorNotes {
 
     private long hash(String text) {
         return new KeyHash(node.settings().seed()).of(text.getBytes(UTF_8));
+    }
+
+    private void beginRunWithoutCopies() {
+        while (!catalog.hasSynced() || !node.scheduler().troubles().attempt(BEGIN_RUN, this::beginRun)) {
+            node.scheduler().sleep(PAUSE_MILLIS / 10);
+        }
+        node.scheduler().troubles().ended(BEGIN_RUN, "");
+        // The barrier covers them, and they may be of a history that has ended.
+        inheritedFloors = null;
+    }
+
+    private void inheritFloorsWhenDue(Watermark left) {
+        node.scheduler().sleep(PAUSE_MILLIS);
+        while (!catalog.hasSynced() && inheritedFloors == null) {
+            Tasks.attempt("inherit the floors", () -> {
+                MapLoans.Offer newest = loans.offers().stream()
+                        .filter(MapLoans.Offer::whole)
+                        .findFirst()
+                        .orElse(null);
+                if (newest != null
+                        && newest.era() == left.era()
+                        && runs.isLast(new ServingRun(left.run()), newest.node())
+                        && !catalog.hasSynced()
+                        && current().run() == left.run()) {
+                    inheritedFloors = current().copy();
+                }
+            });
+            node.scheduler().sleep(PAUSE_MILLIS);
+        }
     }
 
     private void resumeWhenDue(Watermark left, Copies copies) {

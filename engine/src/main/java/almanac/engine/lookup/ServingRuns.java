@@ -45,21 +45,33 @@ final class ServingRuns {
     }
 
     /** Ends this node's last run, and returns the next. */
-    ServingRun begin() {
-        ServingRun run = new ServingRun(node.scheduler().random());
+    ServingRun begin(int machine) {
+        ServingRun run = ServingRun.on(machine, node.scheduler().random());
         catalog.update(transaction -> {
             Versioned<ServingRun> last = catalog.read(ServingRun.FAMILY, node.id());
             if (run.equals(last.value())) {
                 return;
             }
             if (last.value() != null) {
-                // Before the swap, after which nothing names that run. A full store must not keep a copy from starting.
-                node.await(node.store()
-                        .putToFreeRoom(ObjectNames.endOfRun(last.get().id()), END, Relief.REMOVAL));
+                // Before the swap, after which nothing names that run.
+                end(last.get());
             }
             transaction.replace(last, run);
         });
         return run;
+    }
+
+    /** After a barrier, for a node that has no map, and is about to forward lookups that a proof on another machine would lack. */
+    void endIfElsewhere(String asker, int machine) {
+        ServingRun run = catalog.get(ServingRun.FAMILY, asker);
+        if (run != null && run.machine() != machine) {
+            end(run);
+        }
+    }
+
+    /** A full store must not keep a copy from starting. */
+    private void end(ServingRun run) {
+        node.await(node.store().putToFreeRoom(ObjectNames.endOfRun(run.id()), END, Relief.REMOVAL));
     }
 
     /** Asks through a node that has a map. Throws {@code UNAVAILABLE} if that reaches neither the store nor the pointer service. */

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * A serving node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
+ * A node's {@link Proof}: how far its mirror has come, and the last changes on the way. Those let the next process
  * use the map of a node that was a moment behind. It also has the {@link FloorNotes}. The process may die between any two stores. Tasks only.
  */
 final class Watermark {

@@ -12,6 +12,9 @@ public interface Proof {
     /** Replaces that at one stroke. Each later store into the result is left to the next process too. */
     MemorySegment begin(byte[] content);
 
+    /** Differs from other machines'. Where the machine has a lasting name, a reboot doesn't change it. */
+    int machine();
+
     /** Whether the node's folder is of that era, and has seen no later revision. */
     boolean coversFolder(long era, long revision);
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 
 /** One machine's memory, until its next reboot. The folder tells nothing, as if it were always rolled back. */
 public final class FakeProof implements Proof {
+    int machine;
 
     private byte[] memory;
 
@@ -18,6 +19,11 @@ public final class FakeProof implements Proof {
     public MemorySegment begin(byte[] content) {
         memory = content.clone();
         return MemorySegment.ofArray(memory);
+    }
+
+    @Override
+    public int machine() {
+        return machine;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node never answers from an older version than it has forwarded, though only a copy that is behind is in reach. */
@@ -222,6 +223,80 @@ class FloorsTest {
 
             assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit-1", "build-2"})
+    void processThatDoesNotServeForwardsByItsNoteWhileThePointerServiceIsDown(String id) {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(id);
+            leaveOneCopyBehind(scene);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            for (int round = 0; round < 2; round++) {
+                restartInAnOutage(scene, asked);
+                assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(2);
+            }
+
+            restartInAnOutage(scene, asked);
+            isolateTheCopiesAhead(scene);
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"commit-1, true", "commit-1, false", BEHIND + ", false"})
+    void noteDoesNotCountOnceTheNodeHasForwardedOnAnotherMachine(String id, boolean hadAMapThere) {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine(id);
+            Machine lender = leaveALenderBehindToo(scene);
+            FakeProof firstMachine = asked.proof;
+            asked.proof = new FakeProof();
+            asked.proof.machine = 2;
+            if (!hadAMapThere) {
+                scene.network.cut(id, Network.POINTER);
+            }
+            asked.crash();
+            asked.start();
+            scene.outside.sleep(5000);
+            assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
+
+            asked.proof = firstMachine;
+            scene.cluster.machines.stream()
+                    .filter(machine -> !List.of(id, lender.id, BEHIND).contains(machine.id))
+                    .forEach(scene::isolate);
+            restartInAnOutage(scene, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutTheStoreANodeForwardsAfterARebootButNotOnAnotherMachine(boolean hasMoved) {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine("commit-1");
+            scene.replace("", file(4, "1"));
+            scene.outside.sleep(2000);
+            scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.STORE));
+            scene.cluster.machines.forEach(machine -> scene.cluster.objects.outOfReachOf.add(machine.life));
+            asked.proof = new FakeProof();
+            asked.proof.machine = hasMoved ? 2 : 0;
+            restartWithoutAMap(scene, asked);
+
+            if (hasMoved) {
+                assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+            } else {
+                assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(1);
+            }
+        });
+    }
+
+    private static void restartInAnOutage(Scene scene, Machine asked) {
+        scene.cluster.machines.forEach(machine -> scene.network.cut(machine.id, Network.POINTER));
+        asked.crash();
+        asked.start();
+        scene.outside.sleep(10_000);
     }
 
     /** Returns a node whose whole map ends at version 1. */

@@ -1,14 +1,18 @@
 package almanac.server.identity;
 
+import almanac.engine.core.Sha256;
 import almanac.engine.port.Proof;
 import almanac.server.disk.ProofFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Optional;
 
-/** A serving node's file in its {@link ProofFolder}. */
+/** What a node notes of its answers to lookups, in its {@link ProofFolder}. */
 public record ServingProof(ProofFolder folder, Witness witness) implements Proof {
 
     private static final String FILE = "serve";
@@ -30,6 +34,21 @@ public record ServingProof(ProofFolder folder, Witness witness) implements Proof
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A container has no id as a rule, and may keep its name on another host. A clone may have the id of its original. */
+    @Override
+    public int machine() {
+        try {
+            String id = Files.readString(Path.of("/etc/machine-id")).strip();
+            if (id.matches("[0-9a-f]{32}")) {
+                return ByteBuffer.wrap(Sha256.of(id + Files.readString(Path.of("/proc/sys/kernel/hostname"))))
+                        .getInt();
+            }
+        } catch (IOException _) {
+            // It then passes for another machine, which is safe.
+        }
+        return new SecureRandom().nextInt();
     }
 
     @Override

@@ -206,8 +206,7 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, failure -> Disk.isFull(folder, failure), disk::failed)));
         }
-        ServingProof proof =
-                new ServingProof(self.has(Role.SERVE) ? ProofFolder.of(self.id(), folder) : ProofFolder.NONE, witness);
+        ServingProof proof = new ServingProof(ProofFolder.of(self.id(), folder), witness);
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk, proof);
         List<FolderWatch.Folder> used = foldersOf(self, folder, disk);
         FolderWatch folders = own(new FolderWatch(used, scheduler.troubles(), scheduler::monotonicMillis));
