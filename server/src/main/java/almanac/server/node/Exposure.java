@@ -12,7 +12,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +28,33 @@ record Exposure(Set<String> lastHolders, Map<String, Long> tablesOnlyIn) {
     /** A node that names this many tables as loading may have more, so none of its copies count. */
     static final int MOST_LOADING = 1000;
 
-    /** For a node with the whole map. It names each node that is ready, with the tables that it has yet to load. */
+    /** For a node with the whole map. It names each node that is ready, with the tables that it has yet to load, and for each that serves, its mirror's revision then. */
     @JsonTypeName("exposure")
-    record Ask(Map<String, Set<String>> loading) implements Call<Exposure> {
+    record Ask(Map<String, Set<String>> loading, Map<String, Long> revisions) implements Call<Exposure> {
         @Override
         public Class<Exposure> replyType() {
             return Exposure.class;
         }
+
+        /** A node's word covers no placement that it had yet to hear of. */
+        Map<String, Set<String>> withThosePlacedSince(LongFunction<@Nullable List<String>> placedAfter) {
+            Map<String, Set<String>> unsure = new HashMap<>(loading);
+            revisions.forEach((holder, revision) -> unsure.computeIfPresent(holder, (_, tables) -> {
+                List<String> placed = placedAfter.apply(revision);
+                return placed == null
+                        ? null
+                        : Stream.concat(tables.stream(), placed.stream()).collect(Collectors.toSet());
+            }));
+            return unsure;
+        }
     }
 
     /** Counts the tables of one placement together, apart from those that are loading. Tasks only. */
-    static Exposure of(Node node, Map<String, Set<String>> loading) {
+    static Exposure of(Node node, Ask ask) {
+        // A holder that is further on may have given a copy up.
+        ask.revisions().values().stream().max(Long::compare).ifPresent(node.catalog()::awaitRevision);
+        Map<String, Set<String>> loading =
+                ask.withThosePlacedSince(node.catalog().placements()::writtenAfter);
         List<Placements.Group> groups = node.catalog().placements().groups();
         Map<String, Placement> apart = new HashMap<>();
         loading.values().stream()

@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +111,7 @@ final class NodeStatus {
                 .calls()
                 .answer(Ask.class, _ -> new Answer(report(), reconciler == null ? List.of() : reconciler.waits()));
         if (engine.node().catalog().isWhole()) {
-            engine.node().calls().answer(Exposure.Ask.class, ask -> Exposure.of(engine.node(), ask.loading()));
+            engine.node().calls().answer(Exposure.Ask.class, ask -> Exposure.of(engine.node(), ask));
         }
     }
 
@@ -231,10 +230,7 @@ final class NodeStatus {
         });
         StandIns standIns = new StandIns(cluster, reports);
         Set<String> connected = standIns.connected();
-        Exposure exposure = exposure(connected.stream()
-                .collect(Collectors.toMap(
-                        id -> id,
-                        id -> Set.copyOf(requireNonNull(reports.get(id)).loading()))));
+        Exposure exposure = exposure(connected, reports);
         Map<String, Object> status = new Verdict(standIns, waits).status();
         status.putAll(describe(standIns, exposure));
         status.put("zones", new ZoneRisks(cluster, connected, standIns.weakStores(), exposure).status());
@@ -243,14 +239,23 @@ final class NodeStatus {
     }
 
     /** Null if no node with the whole map can say. */
-    private @Nullable Exposure exposure(Map<String, Set<String>> loading) {
-        Optional<String> knower = engine.node().catalog().isWhole()
-                ? Optional.of(self.id())
-                : engine.node().members().withWholeMap(self.id()).stream()
-                        .filter(loading::containsKey)
-                        .findFirst();
+    private @Nullable Exposure exposure(Set<String> connected, Map<String, Report> reports) {
+        Exposure.Ask ask = new Exposure.Ask(new HashMap<>(), new HashMap<>());
+        for (String id : connected) {
+            Report report = requireNonNull(reports.get(id));
+            ask.loading().put(id, Set.copyOf(report.loading()));
+            if (report.details().containsKey("serve")) {
+                ask.revisions().put(id, report.revision());
+            }
+        }
+        Optional<String> own =
+                Optional.of(self.id()).filter(_ -> engine.node().catalog().isWhole());
+        Optional<String> knower = Stream.concat(own.stream(), engine.node().members().withWholeMap(self.id()).stream())
+                .filter(connected::contains)
+                .findFirst()
+                .or(() -> own);
         try {
-            return knower.map(id -> engine.node().members().call(id, new Exposure.Ask(loading), EXPOSURE_MILLIS))
+            return knower.map(id -> engine.node().members().call(id, ask, EXPOSURE_MILLIS))
                     .orElse(null);
         } catch (AlmanacException unanswered) {
             return null;

@@ -1,6 +1,9 @@
 package almanac.server.node;
 
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Membership;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;
@@ -15,16 +18,20 @@ public record SettingsInForce(Map<String, String> settings) {
 
     static void announce(Node node, Map<String, String> settings) {
         SettingsInForce own = new SettingsInForce(new TreeMap<>(settings));
-        Runnable write = () -> node.catalog().update(transaction -> {
-            Versioned<SettingsInForce> known = node.catalog().read(FAMILY, "");
-            if (!own.equals(known.value())) {
-                transaction.replace(known, own);
-            }
-        });
+        Runnable write = () -> node.catalog().update(transaction -> own.plan(node.id(), node.catalog(), transaction));
         node.scheduler().start("announce the settings", () -> {
             while (!node.catalog().hasSynced() || !Tasks.attempt("announce the settings", write)) {
                 node.scheduler().sleep(RETRY_MILLIS);
             }
         });
+    }
+
+    /** Nobody keeps the cluster.json of a removed node up to date. */
+    void plan(String node, Catalog catalog, Transaction transaction) {
+        Membership members = Membership.of(catalog);
+        Versioned<SettingsInForce> known = catalog.read(FAMILY, "");
+        if (!equals(known.value()) && (members == null || !members.retired().contains(node))) {
+            transaction.replace(known, this);
+        }
     }
 }

@@ -193,9 +193,18 @@ public final class Trash implements AutoCloseable {
     }
 
     private synchronized @Nullable Spare takeDue() {
-        Spare spare = creditBytes > 0 ? takeLargest(any -> !any.isBlank()) : null;
+        Spare spare = creditBytes > 0 ? takeOldest() : null;
         creditBytes -= spare == null ? 0 : spare.bytes();
         return spare;
+    }
+
+    /** In any other order, later files could keep one with purged rows waiting for good. */
+    private synchronized @Nullable Spare takeOldest() {
+        return spares.stream()
+                .filter(spare -> !spare.isBlank())
+                .min(Comparator.comparingLong(Spare::number))
+                .map(this::take)
+                .orElse(null);
     }
 
     private synchronized @Nullable Spare takeLargest(Predicate<Spare> isWanted) {

@@ -52,6 +52,16 @@ class ZoneRisksTest {
     }
 
     @Test
+    void copyThatWasPlacedAfterItsHoldersReportDoesNotCount() {
+        Exposure.Ask ask = new Exposure.Ask(
+                Map.of("current", Set.of(), "early", Set.of(), "ancient", Set.of()),
+                Map.of("current", 9L, "early", 8L, "ancient", 1L));
+
+        assertThat(ask.withThosePlacedSince(Map.of(9L, List.<String>of(), 8L, List.of("acme/lent"))::get))
+                .isEqualTo(Map.of("current", Set.of(), "early", Set.of("acme/lent")));
+    }
+
+    @Test
     void eachShardNeedsACopyOfItsOwnElsewhere() {
         Sharding sharding =
                 new Sharding(List.of(List.of("a1", "b1"), List.of("b1", "b2"), List.of("b1", "b2"), List.of("a1")));

@@ -34,6 +34,18 @@ class TrashTest {
     }
 
     @Test
+    void laterFilesDoNotOvertakeASmallOne() throws IOException {
+        Path oldest = Files.write(folder.resolve("trash_1"), new byte[BYTES]);
+        Files.write(folder.resolve("trash_2"), new byte[2 * BYTES]);
+
+        try (Trash _ = new Trash(folder, 1, 0, new Troubles(() -> 0))) {
+            await("the first file is gone", () -> files() < 2);
+        }
+
+        assertThat(oldest).doesNotExist();
+    }
+
+    @Test
     void filesGoAtOnceWhenTheDiskIsShortOfSpace() throws IOException {
         try (Trash _ = filled(new Trash(folder, 1, Long.MAX_VALUE, new Troubles(() -> 0)))) {
             await("all are gone", () -> files() == 0);
