@@ -177,6 +177,20 @@ export function refusals() {
     });
   }
 
+  it("asks about an upload that came between its check of the preview and its opening", async () => {
+    await openTable();
+    await dropWholeFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await button(`Replace ${name}`).waitFor();
+    const colleagueUploads = () => cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "theirs"));
+    await page.route(/\/uploads(\?|$)/, (route) => colleagueUploads().then(() => route.continue()), { times: 1 });
+    await button(`Replace ${name}`).click();
+    await see("Someone has replaced or dropped the table");
+    assert.equal((await storedRows())[0], "web-1,core,theirs");
+    await button("Upload anyway").click();
+    await see("Undo this upload");
+    assert.equal((await storedRows())[0], "web-1,core,tin");
+  });
+
   it("gives up a history that can't be read only once its user has agreed", async () => {
     await openTable();
     const lost = { status: 503, json: { error: { code: "history_unreadable", message: "It is lost." } } };

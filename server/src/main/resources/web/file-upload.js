@@ -29,6 +29,8 @@ import { Steps } from "./upload-steps.js";
 /** A preview sends the whole file, so above this size it waits to be asked for. */
 const PREVIEW_UNASKED_BYTES = 100e6;
 
+const OUTDATED = new Error("The table changed before the upload was opened.");
+
 export class FileUpload extends State {
   /** While it is, nothing else can start. */
   isBusy = false;
@@ -106,7 +108,7 @@ export class FileUpload extends State {
       return await guardAgainstLeaving(step(cancel.signal));
     } catch (error) {
       if (error === cancel.signal.reason) this.#offer("Cancelled. The table is unchanged.");
-      else await this.#fail(error);
+      else if (error !== OUTDATED) await this.#fail(error);
       return null;
     } finally {
       this.isBusy = false;
@@ -220,15 +222,17 @@ export class FileUpload extends State {
    * @template Result
    * @param {Query} options
    * @param {(result: any, cancelled: AbortSignal) => Promise<Result>} finish counts as a part of the last step
+   * @param {(base: number) => Promise<void>} [checkBase]
    */
-  async #run(options, finish) {
+  async #run(options, finish, checkBase) {
     drawNow();
     if (this.#form.current?.reportValidity() === false) return null;
     const steps = new Steps(Boolean(options.dry_run));
     return this.#work(
       options.dry_run ? "Previewing" : "Uploading",
       () => steps.draw(),
-      async (cancelled) => finish(await runUpload(this.#table, this.file, options, steps.show, cancelled), cancelled),
+      async (cancelled) =>
+        finish(await runUpload(this.#table, this.file, options, steps.show, cancelled, checkBase), cancelled),
     );
   }
 
@@ -270,7 +274,7 @@ export class FileUpload extends State {
         element("h2", {}, "What will change"),
         actions(
           button("Preview again", () => this.#preview()),
-          button(`${verb} ${table.name}`, async () => (await this.#stillAgrees(previewed)) && this.#commit(agreed), {
+          button(`${verb} ${table.name}`, () => this.#commitAsPreviewed(agreed, previewed), {
             class: "primary",
           }),
         ),
@@ -311,44 +315,54 @@ export class FileUpload extends State {
   }
 
   /**
-   * Asks if the table has changed since the preview, and again if another upload comes while the user thinks.
+   * Asks if the table has changed since the preview, and again if another upload comes before this one has its base.
+   * @param {Query} options
    * @param {number} previewed
    */
-  async #stillAgrees(previewed) {
+  async #commitAsPreviewed(options, previewed) {
     const table = this.#table;
     const preview = this.stage;
-    const refresh = async () => {
-      const progress = () => remark("Checking that the preview is current…");
-      const isRead = await this.#work("Uploading", progress, async (cancelled) => {
-        await unlessAborted(table.refresh(), cancelled);
-        if (table.failure) throw table.failure;
-        return true;
-      });
-      if (isRead) this.stage = preview;
-      return isRead;
-    };
     let seen = previewed;
-    if (!(await refresh())) return false;
-    for (let isStale = table.version > seen; isStale; isStale = (table.description?.replaced_at ?? 0) > seen) {
-      const isReplaced = !table.description || table.description.replaced_at > seen;
-      const what = isReplaced ? "Someone has replaced or dropped the table" : "Rows have been edited";
-      seen = table.version;
-      this.isBusy = true;
-      const agrees = await confirm(
-        { title: "The preview is out of date", table, accept: "Upload anyway", danger: isReplaced },
-        () =>
+    const isReplaced = () => !table.description || table.description.replaced_at > seen;
+    const isStale = () => table.version > seen && (seen === previewed || isReplaced());
+    const refresh = async () => {
+      await table.refresh();
+      if (table.failure) throw table.failure;
+      return true;
+    };
+    let isDue = true;
+    const checkBase = async (/** @type {number} */ base) => {
+      if (base <= seen) return;
+      table.saw(base);
+      isDue = (await refresh()) && isStale();
+      if (isDue) throw OUTDATED;
+    };
+    const progress = () => remark("Checking that the preview is current…");
+    while (isDue && (await this.#work("Uploading", progress, (cancelled) => unlessAborted(refresh(), cancelled)))) {
+      this.stage = preview;
+      if (isStale()) {
+        const danger = isReplaced();
+        const what = danger ? "Someone has replaced or dropped the table" : "Rows have been edited";
+        seen = table.version;
+        this.isBusy = true;
+        isDue = await confirm({ title: "The preview is out of date", table, accept: "Upload anyway", danger }, () =>
           paragraph(`${what} since this preview of version ${previewed}, so the upload may do other than it shows.`),
-      );
-      this.isBusy = false;
-      if (!agrees || !(await refresh())) return false;
+        );
+        this.isBusy = false;
+      } else {
+        isDue = false;
+        await this.#commit(options, checkBase);
+      }
     }
-    return true;
   }
 
-  /** @param {Query} options */
-  async #commit(options) {
+  /**
+   * @param {Query} options
+   * @param {(base: number) => Promise<void>} [checkBase]
+   */
+  async #commit(options, checkBase) {
     const table = this.#table;
-    const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed);
+    const result = await this.#run(options, async (/** @type {UploadResult} */ committed) => committed, checkBase);
     if (!result) return;
     this.#options.mode ||= "whole";
     this.isDone = true;

@@ -30,12 +30,13 @@ addEventListener("pagehide", () => {
  * @param {Query} options
  * @param {OnProgress} onProgress
  * @param {AbortSignal} signal aborts the upload, unless it has committed by then
+ * @param {(base: number) => Promise<void>} [checkBase] throws if the file is not to be sent on that base
  * @returns {Promise<UploadResult>}
  */
-export async function runUpload(table, file, options, onProgress, signal) {
+export async function runUpload(table, file, options, onProgress, signal, checkBase) {
   const kind = await kindOf(file);
   const fail = options.dry_run ? failHarmlessly : undefined;
-  const path = await open(table, options, signal);
+  const { path, base } = await open(table, options, signal);
   const headers = {
     ...authorization(),
     ...headersOfWrite(path),
@@ -43,6 +44,7 @@ export async function runUpload(table, file, options, onProgress, signal) {
     ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
+    if (checkBase) await unlessAborted(checkBase(base), signal);
     // After the opening, which fixes the base.
     if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
     await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal), signal).catch(failHarmlessly);
@@ -82,11 +84,11 @@ function failHarmlessly(error) {
 async function open(table, options, signal) {
   const headers = authorization();
   const call = { query: options, expects: "upload", givenUp: signal, startsOver: true };
-  const opening = write("POST", `${table.path}/uploads`, call).then(({ upload }) => {
+  const opening = write("POST", `${table.path}/uploads`, call).then(({ upload, base }) => {
     const path = `${table.path}/uploads/${upload}`;
     dependents.set(path, headers);
     if (signal.aborted) abort(path).catch(() => {});
-    return path;
+    return { path, base };
   }, failHarmlessly);
   return unlessAborted(opening, signal);
 }
@@ -107,7 +109,7 @@ function abort(path) {
  * @param {AbortSignal} signal
  */
 async function probe(table, file, options, signal) {
-  const path = await open(table, { ...options, dry_run: true }, signal);
+  const { path } = await open(table, { ...options, dry_run: true }, signal);
   try {
     await send(`${path}/parts/1`, authorization(), file.slice(0, PROBE_BYTES), () => {}, signal);
   } catch (error) {
