@@ -1,7 +1,7 @@
 # The cleaner held a listing of the whole store
 
 Names: invariant 9; listing-1; cleaner-lists-the-whole-store
-State: open
+State: fixed for the listings. Some tens of bytes for each object remain, as told below
 
 ## Who found it
 
@@ -24,14 +24,15 @@ A round lists a `Window`: a range of owners, whole for each of them, that ends o
 - A sweep keeps the owners that are outside the window.
 - An erasure ends only with a pass that began after it, and in which no round failed to delete or met an older claim's packs.
 
-Still held whole: the segments, at one for each claim; about 40 bytes for each owner that waits in a sweep; the addresses of tables' present files; and about 70 bytes an owner for each table that can't be read. None of those was run to its end.
+That left the segments and their lists of shares, at one of each for every claim: about 3,600 for a committer with the default history, and more in step with `history_seconds`. A third model put those in the windows too.
+The eraser makes its own pass over the segments, a window at a time, and remembers each one that it has cleared by a fingerprint of 8 bytes.
 
-That remainder is open, and no fix was tried, for lack of time. An erasure's pass over the segments and the marks of present files both rest on having them all, so each would need windows of its own.
-A committer leaves at most about 3,600 segments under a light load with the default history, and more in step with `history_seconds`.
+No listing of the whole store is held now. But the heap is still not bounded by a constant. A builder has about 40 bytes for each owner that waits in a sweep, as part of its mirror of the map; the addresses of tables' present files;
+about 70 bytes an owner for each table that can't be read; and those fingerprints. None of these was run to its end.
 
 ## Cost
 
-A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures waited two or three times as long, until [a later fix](slow-pass-of-the-cleaner.md), which also replaced the rule for their end. A store of one window is cleaned as before.
+A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures waited two or three times as long, until [a later fix](slow-pass-of-the-cleaner.md), which also replaced the rule for their end. A store of one window is cleaned as before, but for a second listing of its segments in each round. Windows have since become a fifth smaller.
 
 ## Test
 
@@ -39,6 +40,6 @@ The simulation's stories with a small cache have windows of 64 objects. With 8, 
 
 `LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out.
 
-`cleanerHoldsFewSegmentsAtOnce` is the expected failure.
+`cleanerHoldsFewSegmentsAtOnce` failed until the segments had windows.
 
 On a cluster with windows of 256 objects, 350 of 700 tables were dropped, and the other 350 then exported whole.

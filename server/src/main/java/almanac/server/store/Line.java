@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,9 @@ final class Line {
     private static final int CHECK_MILLIS = 50;
 
     /** A call that is under way. It is given up, and its connection closed, once its patience runs out. */
-    private static final class Call<T> {
+    private final class Call<T> {
         final CompletableFuture<T> result = new CompletableFuture<>();
-        final long startNanos = System.nanoTime();
+        final long startNanos = nanos();
         final NodeConfig node;
         final LongPredicate givesUpAfterMillis;
         volatile @Nullable HttpClientRequest request;
@@ -61,6 +62,7 @@ final class Line {
     }
 
     private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
+    private final WakingClock clock = new WakingClock(System::nanoTime);
     private final Lane lane;
     private final PeerNetwork network;
     private final Context context;
@@ -81,6 +83,11 @@ final class Line {
                                 .exceptionHandler(reportedByItsCall -> {}))
                 .build();
         every(CHECK_MILLIS, this::giveUpOverdue);
+    }
+
+    /** What calls are timed by: see {@link WakingClock}. */
+    long nanos() {
+        return clock.nanos();
     }
 
     void execute(Runnable task) {
@@ -158,16 +165,29 @@ final class Line {
             if (closed) {
                 throw new RejectedExecutionException();
             }
-            execute(() -> network.open(client, options)
-                    .onFailure(failure -> call.fail(failure.toString()))
-                    .onSuccess(request -> {
-                        call.request = request.exceptionHandler(failure -> call.fail(failure.toString()));
-                        requireNonNull(sender.get()).accept(request, call);
-                    }));
+            execute(() ->
+                    open(call, options, request -> requireNonNull(sender.get()).accept(request, call)));
         } catch (RejectedExecutionException e) {
             call.fail("this node is stopping");
         }
         return call.result;
+    }
+
+    /** Vert.x times the wait for a connection by the real clock, so one during which this loop stood still is tried again. */
+    private void open(Call<?> call, RequestOptions options, Consumer<HttpClientRequest> send) {
+        long stillBefore = clock.stillNanos();
+        network.open(client, options)
+                .onFailure(failure -> {
+                    if (clock.stillNanos() > stillBefore && !call.result.isDone()) {
+                        after(CHECK_MILLIS, () -> open(call, options, send));
+                    } else {
+                        call.fail(failure.toString());
+                    }
+                })
+                .onSuccess(request -> {
+                    call.request = request.exceptionHandler(failure -> call.fail(failure.toString()));
+                    send.accept(request);
+                });
     }
 
     private RequestOptions request(NodeConfig node, HttpMethod method, String path) {
@@ -212,7 +232,8 @@ final class Line {
     }
 
     private void giveUpOverdue() {
-        long now = System.nanoTime();
+        clock.tick();
+        long now = nanos();
         for (Call<?> call : calls) {
             if (call.givesUpAfterMillis.test((now - call.startNanos) / 1_000_000)) {
                 HttpClientRequest request = call.request;

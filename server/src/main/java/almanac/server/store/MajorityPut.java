@@ -79,7 +79,7 @@ final class MajorityPut {
     }
 
     CompletableFuture<Void> start() {
-        startNanos = System.nanoTime();
+        startNanos = line.nanos();
         Replica first = leastBusyBesides(null);
         // A pull is a plain bulk put, which a full node refuses.
         if (lane == Lane.PROMPT
@@ -193,7 +193,7 @@ final class MajorityPut {
     }
 
     private long waitedMillis() {
-        return (System.nanoTime() - startNanos) / 1_000_000;
+        return (line.nanos() - startNanos) / 1_000_000;
     }
 
     private LongPredicate patience(Replica holder) {

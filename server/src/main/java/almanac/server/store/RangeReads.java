@@ -32,7 +32,7 @@ final class RangeReads {
         final Wire.Range range;
         final Search search;
         /** Since when it has waited for an answer: from the call, and again from when it was first sent. */
-        long sinceNanos = System.nanoTime();
+        long sinceNanos;
 
         boolean sent;
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
@@ -41,7 +41,8 @@ final class RangeReads {
 
         int awaited;
 
-        Get(Wire.Range range, Search search) {
+        Get(Wire.Range range, Search search, long sinceNanos) {
+            this.sinceNanos = sinceNanos;
             this.range = range;
             this.search = search;
         }
@@ -49,8 +50,12 @@ final class RangeReads {
 
     private static final class Batch {
         final List<Get> gets = new ArrayList<>();
-        final long sentNanos = System.nanoTime();
+        final long sentNanos;
         boolean late;
+
+        Batch(long sentNanos) {
+            this.sentNanos = sentNanos;
+        }
     }
 
     private static final class Outbox {
@@ -70,14 +75,14 @@ final class RangeReads {
     private final Queue<Get> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakeUpPending = new AtomicBoolean();
     private long usualNanos;
-    private long lastAnswerNanos = System.nanoTime();
+    private long lastAnswerNanos;
     private volatile boolean closed;
 
     RangeReads(Line line, Lane lane, Supplier<Placement> placement) {
         this.line = line;
         this.lane = lane;
         this.placement = placement;
-
+        lastAnswerNanos = line.nanos();
         line.every(250, this::expire);
     }
 
@@ -85,7 +90,7 @@ final class RangeReads {
         if (open.size() >= MAX_OPEN_GETS) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("too many reads wait; try again"));
         }
-        Get get = new Get(range, new Search(placement.get(), range.name()));
+        Get get = new Get(range, new Search(placement.get(), range.name()), line.nanos());
         open.add(get);
         submitted.add(get);
         if (closed) {
@@ -151,7 +156,7 @@ final class RangeReads {
     }
 
     private void send(Replica replica, Outbox outbox) {
-        Batch batch = new Batch();
+        Batch batch = new Batch(line.nanos());
         List<Wire.Range> ranges = new ArrayList<>();
         for (int bytes = 0; bytes < BATCH_BYTES && ranges.size() < BATCH_GETS; ) {
             boolean overtaken = !outbox.overtaken.isEmpty();
@@ -207,7 +212,7 @@ final class RangeReads {
         Outbox outbox = outbox(replica);
         outbox.inFlight--;
         if (answers != null) {
-            lastAnswerNanos = System.nanoTime();
+            lastAnswerNanos = line.nanos();
             usualNanos += (lastAnswerNanos - batch.sentNanos - usualNanos) / 8;
         }
         outbox.lateInFlight -= batch.late ? 1 : 0;
@@ -240,7 +245,7 @@ final class RangeReads {
     /** A get that is only waiting its turn, in a queue that moves, is not given up. */
     private void expire() {
         long limitNanos = (lane == Lane.PROMPT ? Patience.PROMPT_MILLIS : Patience.BULK_MILLIS) * 1_000_000;
-        long now = System.nanoTime();
+        long now = line.nanos();
         for (Get get : open) {
             if (now - get.sinceNanos > limitNanos && (get.sent || now - lastAnswerNanos > limitNanos / 2)) {
                 fail(get, get.search.verdict());
