@@ -29,4 +29,4 @@ A single tenant's tables are swept eight at a time, and not 16.
 
 ## Test
 
-`ExpiriesTest.editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps` was an expected failure. No test shows what is left, since that depends on real time.
+`ExpiriesTest.editExpiresWithinAMinuteBesideAnotherTenantsLongSweeps` was an expected failure. `editsExpireWithinAMinuteHoweverManyOfATableAreDue` is one for what is left. Its slow commits stand for millions of keys.

@@ -27,6 +27,9 @@ At first an edit that a merge had ended by its options was left out of the repla
 Two limits remain, and the manual states them. Merges of earlier releases weren't logged. And one key's log keeps only its first and last 512 KiB, so that a slice of the trail fits in memory.
 After the first of those, an edit that the merges settled stays so unless the last logged merge agreed with it, and the rest meet only the last row.
 
+No way was found to lift either limit. An earlier release's trail lacks the merges' rows and options. A log without a bound would have to be stored in pieces under keys of their own,
+but every reader of the trail takes its keys for the table's. To log only some cells, or only what changed, would merely move the limit. These designs were weighed, and not built.
+
 ## Cost
 
 Traces have version 3. A merge stores its rows of edited keys a second time, for as long as the undo lasts; a series of equal rows takes four. It also looks its keys up in the edits from before the table's file.
@@ -36,3 +39,4 @@ A settled edit's empty entry stays up to a day longer. None of this was timed.
 
 `UndoneTwinsTest` needs no model: it plays seeded histories with and without the wrong upload. `ReplayTest` has the gaps and old traces.
 `FeedsTest.undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith` and `undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile` were expected failures.
+`FeedsTest.undoBringsBackAnEditHoweverLargeItsRowsMergesAre` and `ReplayTest.editThatAMergeOfAnEarlierReleaseWouldOnlyHaveClashedWithComesBack` are expected failures for the two limits.

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -150,6 +151,18 @@ class FrozenFormatsTest {
         Installation.await(
                 "the version before it is kept",
                 () -> describe.sendTo(config).reply().path("kept_versions").size() == 1);
+
+        Exchange.Request undo =
+                new Exchange.Request("POST", describe.path() + "/uploads/7900eb8c7a1e9dae/undo", "", "undo", "");
+        Installation.await("the undo is saved", () -> undo.sendTo(config).status() == 200);
+
+        Exchange.Request export = new Exchange.Request("GET", describe.path() + "/export", "", "", "");
+        List<Exchange> tries = new ArrayList<>();
+        Installation.await(
+                "the table is exported",
+                () -> tries.add(export.sendTo(config)) && tries.getLast().status() == 200);
+        assertThat(tries.getLast().reply().valueStream().map(JsonNode::asString))
+                .containsExactly("agreed,2", "clashed,2", "k,v", "other,1", "stands,2");
     }
 
     /** The merge comes before the cleaner's first round, which would keep the version before that file. */

@@ -13,6 +13,8 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Commit;
+import almanac.reference.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -81,6 +83,34 @@ class ExpiriesTest {
 
             assertThat(scene.rows()).containsExactly("k0,1");
         });
+    }
+
+    /** Each commit is held for 3 s, so these keys take as long as some millions do. */
+    @Test
+    @KnownBug("edits-expire-late")
+    void editsExpireWithinAMinuteHoweverManyOfATableAreDue() {
+        List<String> rows = new ArrayList<>();
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(1, "1"));
+            for (int batch = 0; batch < 12; batch++) {
+                Caller caller = new Caller("", "batch" + batch);
+                List<Edit> puts = IntStream.range(0, 10_000)
+                        .mapToObj(row -> Edit.of(Edit.Op.PUT, caller.idempotencyKey() + "-" + row, Map.of())
+                                .expiringIn(SECONDS))
+                        .toList();
+                scene.call(engine -> Scene.edit(engine, TABLE, caller, puts));
+            }
+            for (int seconds = 0; seconds < SECONDS + 60; seconds += 3) {
+                Network.Hold commits = scene.network.holdRequests(Scene.starting("Write"));
+                scene.outside.sleep(3000);
+                commits.release();
+            }
+            scene.network.holdRequests(Scene.starting("Write"));
+            rows.addAll(scene.rows());
+        });
+
+        assertThat(rows.size()).isOne();
     }
 
     /** A committer that restarts knows only the time that the cleaner last stored, so it is behind the sweep. */

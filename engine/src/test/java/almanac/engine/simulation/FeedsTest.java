@@ -14,6 +14,7 @@ import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.snapshot.Table;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -270,6 +271,36 @@ class FeedsTest {
 
             assertThat(scene.rows()).containsExactly("k,9");
         });
+    }
+
+    @Test
+    @KnownBug("undo-leaves-a-settled-edit")
+    void undoBringsBackAnEditHoweverLargeItsRowsMergesAre() {
+        assertThat(valueAfterUndoAmidMerges(300_000)).isEqualTo("9");
+    }
+
+    @Test
+    void undoBringsBackAnEditWhileItsRowsMergesFitTheLog() {
+        assertThat(valueAfterUndoAmidMerges(30_000)).isEqualTo("9");
+    }
+
+    /** An edit has 9, and so has the one merge that is undone. */
+    private static String valueAfterUndoAmidMerges(int rowBytes) {
+        List<String> rows = new ArrayList<>();
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a,b", "k,12,x");
+            scene.patch("k", "a=9");
+            List<UploadResult> merges = new ArrayList<>();
+            while (merges.size() < 24) {
+                int value = merges.size() < 4 ? 12 : merges.size() == 4 ? 9 : 13;
+                merges.add(scene.replace(MERGE, "id,a,b", "k," + value + "," + "x".repeat(rowBytes + merges.size())));
+            }
+            scene.outside.sleep(1000);
+            scene.undo(merges.get(4));
+            rows.addAll(scene.rows());
+        });
+        return rows.getFirst().split(",", -1)[1];
     }
 
     /** An edit has 9. Each merge is a value and its options. A wrong file with that 9 may come before them, and is then undone. */

@@ -10,6 +10,7 @@ import almanac.format.keyed.FileSet;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReplayTest {
     private static final long UNDONE = 3;
     private static final String WIDE = "x".repeat(200_000);
+    private static final byte[] SETTLED_BY_OLD_MERGE = {0, 0, 1, 1, 1 << 3 | 2 | 4, 2, 0};
 
     private Trace trace = Trace.NONE;
     private long version = UNDONE;
@@ -62,11 +64,19 @@ class ReplayTest {
 
     @Test
     void editThatAMergeOfAnEarlierReleaseSettledStaysSo() {
-        byte[] settledByMerge = {0, 0, 1, 1, 1 << 3 | 2 | 4, 2, 0};
-        trace = stored(new Value(Layer.Kind.INSERTS, settledByMerge), ++version);
+        trace = stored(new Value(Layer.Kind.INSERTS, SETTLED_BY_OLD_MERGE), ++version);
         merge("14", "", false);
 
         assertThat(priceAfterUndo("14")).isEqualTo("14");
+    }
+
+    /** The undone file had 9, and the only merge, of version 4, has 13. */
+    @Test
+    @KnownBug("undo-leaves-a-settled-edit")
+    void editThatAMergeOfAnEarlierReleaseWouldOnlyHaveClashedWithComesBack() {
+        trace = stored(new Value(Layer.Kind.INSERTS, SETTLED_BY_OLD_MERGE), ++version);
+
+        assertThat(priceAfterUndo("13")).isEqualTo("9");
     }
 
     private void merge(String price, String note, boolean settles) {
