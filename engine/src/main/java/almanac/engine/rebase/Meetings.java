@@ -34,6 +34,9 @@ final class Meetings {
 
     private final Round.Mode mode;
 
+    /** Whether it meets new edits of keys that an earlier round may have written, even if that found their entries empty. */
+    private final boolean followsARound;
+
     private final Replacement replacement;
     private final boolean leavesTraces;
     private final long tenure;
@@ -53,6 +56,7 @@ final class Meetings {
         this.earlierRule = soFar.rule(table, replacement);
         this.listing = listing;
         this.mode = mode;
+        this.followsARound = mode == Round.Mode.MEET && soFar.through() > 0;
         this.replacement = replacement;
         this.leavesTraces = replacement.leavesTraces();
         this.tenure = table.lineage().tenure().version();
@@ -97,7 +101,7 @@ final class Meetings {
         boolean corrects = mode == Round.Mode.CORRECT;
         boolean hidesAll = mode == Round.Mode.AGAIN;
         // Even an entry that holds nothing tells an undo that its key was edited, and has merges of that key logged.
-        boolean writesEntry = hidesAll || writesEntry(rule) || (leavesTraces && !keepsRuns);
+        boolean writesEntry = hidesAll || followsARound || writesEntry(rule) || (leavesTraces && !keepsRuns);
         boolean writesNotes = hidesAll || writesNotes(rule, batch);
         boolean outranks = hidesAll || rule.outranksRestoredNotes();
         boolean lists = hidesAll || rule.isCounted();
@@ -113,7 +117,7 @@ final class Meetings {
                     batch.restored,
                     batch.restoredNotes);
             count(earlierRule, -1);
-            writesEntry |= !corrects || writesEntry(earlierRule);
+            writesEntry |= writesEntry(earlierRule);
             writesNotes |= writesNotes(earlierRule, batch);
             outranks |= earlierRule.outranksRestoredNotes();
             lists |= earlierRule.isCounted();

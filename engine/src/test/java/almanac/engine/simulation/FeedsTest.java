@@ -77,6 +77,26 @@ class FeedsTest {
     }
 
     @Test
+    void mergeKeepsALateEditOfAClearedKeyThatAnotherMergeNamed() {
+        Scene.aged(scene -> {
+            scene.replace("", file(30, "1"));
+            IntStream.range(0, 20).forEach(row -> scene.patch("k" + row, "a=" + WIDE.repeat(10)));
+            Scene.OpenUpload merge = scene.open(MERGE, "id,a", "k0,slow");
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k0"));
+            scene.replace("", file(30, "2"));
+
+            Runnable tooMuchForTheCommitter = () -> {
+                scene.replace(MERGE, "id,a", "k0,quick");
+                IntStream.range(0, 40).forEach(row -> scene.put("other" + row, "a=" + WIDE.repeat(20)));
+            };
+
+            finishAround(scene, merge, tooMuchForTheCommitter, () -> scene.put("k0", "a=late"));
+
+            assertThat(scene.rows()).contains("k0,late");
+        });
+    }
+
+    @Test
     void mergeBringsNoEditBackThatAnotherMergeEndedAfterAReplace() {
         Scene.aged(scene -> {
             scene.replace("", "id,a,b", "k,1,1");
@@ -93,21 +113,29 @@ class FeedsTest {
         });
     }
 
+    private static Network.Hold holdCommits(Scene scene) {
+        return scene.network.holdRequests(message -> message.what().startsWith("Write")
+                && scene.cluster.pointers.names(Upload.FAMILY).stream()
+                        .anyMatch(id -> scene.cluster
+                                        .pointers
+                                        .get(Upload.FAMILY, id)
+                                        .progress()
+                                        .state()
+                                != Upload.State.OPEN));
+    }
+
     /** Something happens between the builder's last round and the commit. */
-    private static UploadResult finishAround(Scene scene, Scene.OpenUpload upload, Runnable meanwhile) {
-        Network.Hold commit =
-                scene.network.holdRequests(message -> message.what().startsWith("Write")
-                        && scene.cluster.pointers.names(Upload.FAMILY).stream()
-                                .anyMatch(id -> scene.cluster
-                                                .pointers
-                                                .get(Upload.FAMILY, id)
-                                                .progress()
-                                                .state()
-                                        != Upload.State.OPEN));
+    private static UploadResult finishAround(Scene scene, Scene.OpenUpload upload, Runnable... beforeEachTry) {
+        Network.Hold commit = holdCommits(scene);
         CompletableFuture<UploadResult> result = scene.outside.spawn(upload::finish);
-        scene.cluster.within(5000, "the builder's rounds are done", () -> commit.count() > 0);
-        commit.stop();
-        meanwhile.run();
+        for (Runnable meanwhile : beforeEachTry) {
+            Network.Hold held = commit;
+            scene.cluster.within(5000, "the builder's rounds are done", () -> held.count() > 0);
+            held.stop();
+            meanwhile.run();
+            commit = holdCommits(scene);
+            held.release();
+        }
         commit.release();
         return scene.outside.await(result);
     }
