@@ -39,6 +39,7 @@ And each pack could have its list put beside it before its swap, which doubles t
 | Count the erasure as done | A wrong answer |
 | Delete the object at once | Other tables' histories may have sound files in it, and a read error may still pass |
 | Save its sound blocks without a list, and delete it | A share's owner is in its trailer, and trailers are found from the end. Behind a bad block they can only be guessed among users' bytes, and one that is lost leaves a share that can be neither kept nor zeroed |
+| Search the sound blocks for the purged tables' secret tags | A share whose trailer is in the bad block has no known owner. To zero it may lose readable history, and to keep it may keep purged rows |
 | Read only the trailers, by small ranges | It would pass the test, whose damage is one byte. A real bad block nearly always holds a trailer |
 
 ## Cost

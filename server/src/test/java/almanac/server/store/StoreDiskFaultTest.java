@@ -332,7 +332,11 @@ class StoreDiskFaultTest extends StoreScenario {
 
         // Without a listing the cleaner frees nothing.
         assertThat(listing).succeedsWithin(Duration.ofSeconds(30));
-        assertThat(listing.join()).hasSize(saved.size());
+        // A node that had missed a third copy may have had room for the put that the others refused.
+        assertThat(listing.join())
+                .extracting(Listed::name)
+                .filteredOn(name -> !name.equals("bulk/" + saved.size()))
+                .containsExactlyElementsOf(saved.keySet());
     }
 
     @Test
