@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`RetriesTest.closingTheClientEndsAReplyThatIsStillStreamed`.
+`RetriesTest.closingTheClientEndsAReplyThatIsStillStreamed`. It failed with the fix taken out.

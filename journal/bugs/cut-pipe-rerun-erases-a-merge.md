@@ -25,4 +25,4 @@ That rerun needs room for a temporary file. A job's next run within a day counts
 
 ## Test
 
-`RetryMatrixTest` again demands that the pipe keeps its base. Only a rule that was set in between now refuses it, as it does any upload that has a base but no open parts. Also `RerunTest.aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome` and `aPipeDoesNotTakeTheKeyOfOneThatIsStillRunning`.
+`RetryMatrixTest` again demands that the pipe keeps its base. Only a rule that was set in between now refuses it, as it does any upload that has a base but no open parts. Also `RerunTest.aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome` and `aPipeDoesNotTakeTheKeyOfOneThatIsStillRunning`. The first of those two failed with the fix taken out. The second passed without the lock, since its slow pipe had brought no byte. It now brings some, and fails. The matrix was not run without the fix.

@@ -27,4 +27,4 @@ A CSV file of 32 MiB or more is hashed, on up to eight threads, before its first
 
 ## Test
 
-`ClientOnClusterTest.fileThatIsCutIsNotTakenForAnotherWithItsLengthAndChecksum`.
+`ClientOnClusterTest.fileThatIsCutIsNotTakenForAnotherWithItsLengthAndChecksum`. It passed with the fix taken out, since its rows were so wide that the file was never cut. With narrower rows it fails.

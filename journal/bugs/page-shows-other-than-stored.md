@@ -37,4 +37,4 @@ Changing rows back is a write of its own. An upload without a preview, or a seco
 ## Test
 
 In `held.js`, the tests of undoing and "asks before an undo", of the replaced file, of the narrow screen and of the added row; in `kinds.js`, "finds an address's range"; in `history.js`, "shows a change at the end of a long cell"; in `exports.js`, "asks about what is changed back in an export's second round";
-in `typing.js`, "says that a column is gone". All fail on the earlier build. "says that a new tenant's name is taken", in `everyday.js`, was not run on it.
+in `typing.js`, "says that a column is gone". All fail on the earlier build. "says that a new tenant's name is taken", in `everyday.js`, failed with its fix taken out.

@@ -27,4 +27,4 @@ One more request, which the cluster counts as a refused upload, for a pipe, any 
 
 ## Test
 
-`UploadTest.anEditThatIsSavedWhileAPipeFillsStays` and `RetriesTest.largeFilesBaseIsFixedUnderItsKeyBeforeItIsRead`. `ExactnessTest.smallFilesBaseIsFixedOnceBeforeItIsRead`, `RerunTest.theBaseIsFixedBeforeAFileIsComparedWithTheExportThatItIsNamedAfter`, and the small files of `RetryMatrixTest`, which must now keep their base.
+`UploadTest.anEditThatIsSavedWhileAPipeFillsStays` and `RetriesTest.largeFilesBaseIsFixedUnderItsKeyBeforeItIsRead`. `ExactnessTest.smallFilesBaseIsFixedOnceBeforeItIsRead`, `RerunTest.theBaseIsFixedBeforeAFileIsComparedWithTheExportThatItIsNamedAfter`, and the small files of `RetryMatrixTest`, which must now keep their base. Each failed with its part of the fix taken out, but for the matrix, which was not run so.

@@ -27,4 +27,4 @@ A job that pipes into an existing table exits with 2 until it is given one of th
 
 ## Test
 
-`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which was expected to fail until now, and `RetriesTest.outputOfACommandIsAFileOnlyIfTheCommandEndsWell`. For Java, `ClientOnClusterTest.streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt`.
+`UploadTest.aPipeWhoseWriterDiesAtALinesEndChangesNothing`, which was expected to fail until now, and `RetriesTest.outputOfACommandIsAFileOnlyIfTheCommandEndsWell`. For Java, `ClientOnClusterTest.streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt`. Each failed with its part of the fix taken out.

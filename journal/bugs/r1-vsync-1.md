@@ -28,4 +28,4 @@ A job that writes its marker and only then deletes the last export's files may b
 
 ## Test
 
-`SyncWritersTest.exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted`, `exportThatAnEarlierProcessRefusedIsNotLoadedOnceItsBadFileIsDeleted` and `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded`. `SyncTest.noteChangesOnlyFromWhatWasReadAndOutlastsOtherWrites` holds the route.
+`SyncWritersTest.exportThatWasSeenWholeWithTheSameBytesIsNotLoadedHalfDeleted`, `exportThatAnEarlierProcessRefusedIsNotLoadedOnceItsBadFileIsDeleted` and `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded`. `SyncTest.noteChangesOnlyFromWhatWasReadAndOutlastsOtherWrites` holds the route. The first two failed when no pass wrote the note. The others guard against a fix that goes too far, and were not run without it.

@@ -25,4 +25,4 @@ A few more requests. A folder's only Parquet or JSON Lines file is sent even if 
 
 ## Test
 
-`RerunTest.aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting` and `aFoldersOnlyFileHasOneOutcomeUnderEitherName`.
+`RerunTest.aFileThatIsAddedWhileTheOnlyFileOfAFolderIsSentKeepsItFromCommitting` and `aFoldersOnlyFileHasOneOutcomeUnderEitherName`. The first failed with the fix taken out. The second guards what held before it.

@@ -25,4 +25,4 @@ That dry run.
 
 ## Test
 
-`SyncWritersTest.sameFilesUnderNamesInAnotherOrderMakeNoVersion` and `orderThatChoosesAnotherOfAKeysRowsIsAChange`.
+`SyncWritersTest.sameFilesUnderNamesInAnotherOrderMakeNoVersion` and `orderThatChoosesAnotherOfAKeysRowsIsAChange`. Each failed with its part of the fix taken out.

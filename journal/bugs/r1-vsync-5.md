@@ -25,4 +25,4 @@ A bare pipe saves its record whenever it has grown by a third, about 40 times fo
 
 ## Test
 
-`RerunTest.anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff` and `aBarePipeThatWasCutOffKeepsItsBaseThoughAnotherComesBetween`.
+`RerunTest.anotherProgramsPipeDoesNotTakeTheBaseOfOneThatWasCutOff` and `aBarePipeThatWasCutOffKeepsItsBaseThoughAnotherComesBetween`. The first failed with the fix taken out, and the second when no pipe took another's base.

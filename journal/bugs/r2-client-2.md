@@ -25,4 +25,4 @@ Two more requests for such a rerun.
 
 ## Test
 
-`RerunTest.aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome`.
+`RerunTest.aPipeThatWasCutOffKeepsItsBaseAndItsRerunHasOneOutcome`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ One more request before that refusal.
 
 ## Test
 
-`RerunTest.aPipeThatMadeItsTableGetsThatOutcomeUnderItsKey`.
+`RerunTest.aPipeThatMadeItsTableGetsThatOutcomeUnderItsKey`. It failed with the fix taken out.

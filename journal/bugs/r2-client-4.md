@@ -27,4 +27,4 @@ A job whose last line has no line break needs one, or `--whole`. A Java program 
 
 ## Test
 
-`RerunTest.aPipeThatStopsInsideALineIsNotMerged` and `ClientOnClusterTest.streamThatStopsInsideALineIsMergedOnlyIfItsCallerVouchesForIt`.
+`RerunTest.aPipeThatStopsInsideALineIsNotMerged` and `ClientOnClusterTest.streamThatStopsInsideALineIsMergedOnlyIfItsCallerVouchesForIt`. Each failed with its part of the fix taken out.

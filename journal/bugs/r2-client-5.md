@@ -27,4 +27,4 @@ One more question. The cell that was changed back is then held against later fil
 
 ## Test
 
-In `held.js`: "lets the row's other edit settle", "keeps the clash of the row's other edit", and the tests that ask before an undo.
+In `held.js`: "lets the row's other edit settle", "keeps the clash of the row's other edit", and the tests that ask before an undo. The first failed with the fix taken out.

@@ -25,4 +25,4 @@ Each such source is read once. Stop a sync of 0.3.0-preview before the new one s
 
 ## Test
 
-`SyncWritersTest.tagsOfTheLastReleaseStillMatch`.
+`SyncWritersTest.tagsOfTheLastReleaseStillMatch`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-In `held.js`, the tests "once adding it back is undone".
+In `held.js`, the tests "once adding it back is undone". Both failed with the fix taken out.

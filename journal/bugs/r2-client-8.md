@@ -35,4 +35,4 @@ None.
 
 ## Test
 
-`SyncWritersTest.exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted` holds the README. `exportIsLoadedOnceAStrayFileOfAnyNameIsDeleted` is expected to fail.
+`SyncWritersTest.exportThatWasRefusedForAStrayFileIsLoadedOnceThatIsDeleted` holds the README. `exportIsLoadedOnceAStrayFileOfAnyNameIsDeleted` is expected to fail. The first failed with the exception for a README taken out.

@@ -25,4 +25,4 @@ After any other stray file is deleted, `_SUCCESS` must be written again, as the 
 
 ## Test
 
-`SyncWritersTest.exportOfMixedNamesIsNotLoadedOnceThoseWithoutAnEndingAreDeleted`.
+`SyncWritersTest.exportOfMixedNamesIsNotLoadedOnceThoseWithoutAnEndingAreDeleted`. It failed with the fix taken out.

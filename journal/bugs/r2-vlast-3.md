@@ -25,4 +25,4 @@ Those merges store their rows twice, for as long as the undo lasts.
 
 ## Test
 
-`FrozenFormatsTest.mergeJustAfterTheUpgradeEndsTheEditThatAnOldFilesUndoBringsBack`, on the archive of 0.1.0, whose last upload ended an edit. If a stall lets the cleaner come first, it passes without showing anything.
+`FrozenFormatsTest.mergeJustAfterTheUpgradeEndsTheEditThatAnOldFilesUndoBringsBack`, on the archive of 0.1.0, whose last upload ended an edit. A `history_uploads` of 0 stands in for a cleaner that is late. It failed with the fix taken out.

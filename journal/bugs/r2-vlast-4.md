@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`ClientOnClusterTest.streamWhoseLastCellEndsWithABackslashIsAWholePartOfAMergeWithoutEscapes`. The test before it demands the refusal where the upload has escapes.
+`ClientOnClusterTest.streamWhoseLastCellEndsWithABackslashIsAWholePartOfAMergeWithoutEscapes`. The test before it demands the refusal where the upload has escapes. The first failed with the fix taken out.

@@ -25,4 +25,4 @@ A dry run for each file, only when the same files come in another order and have
 
 ## Test
 
-`SyncWritersTest.orderOfFilesThatShareNoKeyIsNoChangeThoughOneHasAKeyTwice`.
+`SyncWritersTest.orderOfFilesThatShareNoKeyIsNoChangeThoughOneHasAKeyTwice`. Each of its two cases failed with its part of the fix taken out.

@@ -25,4 +25,4 @@ One more request for such a folder.
 
 ## Test
 
-`RerunTest.aFolderGetsTheOutcomeOfAKeyUnderWhichItsOnlyFileWentInOneRequest`.
+`RerunTest.aFolderGetsTheOutcomeOfAKeyUnderWhichItsOnlyFileWentInOneRequest`. It failed with the fix taken out.

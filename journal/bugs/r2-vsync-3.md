@@ -25,4 +25,4 @@ None. It first brought [r2-vlast-4](r2-vlast-4.md).
 
 ## Test
 
-`RerunTest.aPipeThatStopsInsideALineIsNotMerged` and `ClientOnClusterTest.streamThatStopsInsideALineIsMergedOnlyIfItsCallerVouchesForIt`.
+`RerunTest.aPipeThatStopsInsideALineIsNotMerged` and `ClientOnClusterTest.streamThatStopsInsideALineIsMergedOnlyIfItsCallerVouchesForIt`. Each failed with its part of the fix taken out.

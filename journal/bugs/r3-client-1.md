@@ -19,7 +19,7 @@ The commit got `source_changed` or `conflict`. The pass took that for a lost rac
 
 The commit depends on the sync's note, and no longer on the table's tag, so no person's tag refuses it. And the sync leaves `on_conflict=refuse` out. To fail the pass instead would only leave the loss to the next one.
 
-A pass that commits nothing for another cause, such as a kill or a person's replace, is still followed by a new upload. Like any, that replaces the merges from before its base.
+A pass that commits nothing for another cause, such as a kill or a person's replace, is still followed by a new upload. That is [failed-pass-loses-its-base](failed-pass-loses-its-base.md).
 
 ## Cost
 
@@ -27,4 +27,4 @@ A sync always rebases.
 
 ## Test
 
-`SyncTest.mergeThatIsSavedDuringAPassStaysWhateverItsTagOrOnConflict`.
+`SyncTest.mergeThatIsSavedDuringAPassStaysWhateverItsTagOrOnConflict`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ A file that is refused by its start leaves one more aborted upload.
 
 ## Test
 
-In `everyday.js`, "fixes a large file's base before it sends its start".
+In `everyday.js`, "fixes a large file's base before it sends its start". It failed with the fix taken out.

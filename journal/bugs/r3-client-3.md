@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-In `refusals.js`, the two tests "sends no commit after Cancel".
+In `refusals.js`, the two tests "sends no commit after Cancel". Both failed with the fix taken out.

@@ -25,4 +25,4 @@ A sync of this release commits nothing to an earlier cluster.
 
 ## Test
 
-`SyncTest.slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack`.
+`SyncTest.slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-In `refusals.js`, "asks about an upload that came between".
+In `refusals.js`, "asks about an upload that came between". It failed with the fix taken out.

@@ -27,4 +27,4 @@ Records without an outcome stay until the user's next replace is known to be com
 
 ## Test
 
-`RerunTest`: `anUploadThatWroteNothingDoesNotMakeTheRerunANewOne`, `aRerunAfterAnUploadThatMayHaveReplacedItAsksWhatIsMeant` and `anotherSizeOfPartsMakesNoNewUpload`.
+`RerunTest`: `anUploadThatWroteNothingDoesNotMakeTheRerunANewOne`, `aRerunAfterAnUploadThatMayHaveReplacedItAsksWhatIsMeant` and `anotherSizeOfPartsMakesNoNewUpload`. Each failed with its part of the fix taken out.

@@ -26,4 +26,4 @@ Such a dry run stores those rows with its outcome, at most 16 MiB, and toward no
 
 ## Test
 
-In `exports.js`, "saves a second round of 12 changes with write access, beside a broken rule" now demands what the `todo` test did. "changes back just one cell of a large first round" reads a list of several pages.
+In `exports.js`, "saves a second round of 12 changes with write access, beside a broken rule" now demands what the `todo` test did. "changes back just one cell of a large first round" reads a list of several pages. The first failed with the fix taken out.

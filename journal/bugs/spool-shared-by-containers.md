@@ -25,4 +25,4 @@ The spool's file system must have locks. A sync of an earlier release that share
 
 ## Test
 
-`SpoolTest.startDeletesOnlyTheFilesOfTheDead`.
+`SpoolTest.startDeletesOnlyTheFilesOfTheDead`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ One request for the status before each part that is a bare stream.
 
 ## Test
 
-`ClientOnClusterTest.streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt`.
+`ClientOnClusterTest.streamReplacesATableThatExistsOnlyIfItsCallerVouchesForIt`. It failed with the fix taken out.

@@ -25,4 +25,4 @@ One more request before that refusal.
 
 ## Test
 
-`RetriesTest.retryOfAStreamGetsTheOutcomeOfAnAttemptThatMadeTheTableJustThen`.
+`RetriesTest.retryOfAStreamGetsTheOutcomeOfAnAttemptThatMadeTheTableJustThen`. It failed with the fix taken out.

@@ -29,3 +29,6 @@ The script contracts-2 now gets no verdict: its writer stands still for good, so
 ## Test
 
 `SyncWritersTest` catches each kind of writer at each step, on SeaweedFS and nginx. Three cases of `SyncTest` changed. A file that changes once during its reading is now read again in the same pass, so one case has a writer that never stops, and one demands that only the later file commits. The third demands the watch where it waited for the server's time.
+
+The tests failed with the watch, the second reading, the wait for multipart uploads, the last check of an object or the refusal of a Delta table taken out. Three writers of a prefix are stopped by the marker alone, and pass without the watch.
+The test of a part of 0 bytes passed without its fix, since its marker was an old one. It now has a new marker, and fails.

@@ -25,4 +25,4 @@ One more request to the cluster whenever a source's bytes are read.
 
 ## Test
 
-`SyncTest.mergeAndEditThatAreSavedDuringTheDownloadStay` and `SyncWritersTest.mergeThatIsSavedWhileAPrefixIsWatchedStays`.
+`SyncTest.mergeAndEditThatAreSavedDuringTheDownloadStay` and `SyncWritersTest.mergeThatIsSavedWhileAPrefixIsWatchedStays`. Each failed with its part of the fix taken out.

@@ -25,4 +25,4 @@ A redirect whose query differs in any other parameter at each request costs a wh
 
 ## Test
 
-`SyncTest.redirectWhoseQueryNamesAnotherFileIsFollowedThoughItsTagIsTheSame`.
+`SyncTest.redirectWhoseQueryNamesAnotherFileIsFollowedThoughItsTagIsTheSame`. It failed with the fix taken out.

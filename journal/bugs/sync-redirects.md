@@ -25,4 +25,4 @@ A source whose other host needs the headers must name that host.
 
 ## Test
 
-`SyncTest.secretsGoOnlyToTheOriginThatTheSourceNames` and `SyncWritersTest.linkIsFollowedToAFileWithTheSameTagAndKeepsItsOwnEnding`.
+`SyncTest.secretsGoOnlyToTheOriginThatTheSourceNames` and `SyncWritersTest.linkIsFollowedToAFileWithTheSameTagAndKeepsItsOwnEnding`. Each failed with its part of the fix taken out.

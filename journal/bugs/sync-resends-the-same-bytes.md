@@ -29,4 +29,4 @@ A prefix's files are read twice.
 
 ## Test
 
-`SyncWritersTest`: `sameBytesUnderOtherNamesTagsTimesOrAddressesMakeNoVersion`, `fileThatIsPutBackWithItsOldTimeIsLoaded` and `tagsOfTheLastReleaseStillMatch`.
+`SyncWritersTest`: `sameBytesUnderOtherNamesTagsTimesOrAddressesMakeNoVersion`, `fileThatIsPutBackWithItsOldTimeIsLoaded` and `tagsOfTheLastReleaseStillMatch`. Each failed with its part of the fix taken out.

@@ -25,4 +25,4 @@ One more optional field of a base.
 
 ## Test
 
-`SyncTest.tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart`.
+`SyncTest.tagThatAPersonGivesDoesNotBringTheOldFileBackAfterARestart`. It failed with the fix taken out.

@@ -41,4 +41,4 @@ An export that is meant to lose its part 0 or 1 waits until `quiet_seconds` is s
 
 ## Test
 
-`SyncWritersTest.exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded` is job B, and is expected to fail. `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded` is job A. The tests beside them hold the cases above.
+`SyncWritersTest.exportWhoseDeletionDiedAfterItsLastPartIsNotLoaded` is job B, and is expected to fail. `exportThatIsMeantToHaveOnlySomeOfTheLastOnesFilesIsLoaded` is job A. The tests beside them hold the cases above. Each of those failed with its rule taken out.

@@ -26,4 +26,4 @@ The page knows this refusal by its words. The API's message is as it was.
 
 ## Test
 
-In `refusals.js`, "offers a restore if an undo would remove an edited column".
+In `refusals.js`, "offers a restore if an undo would remove an edited column". It failed with the fix taken out.

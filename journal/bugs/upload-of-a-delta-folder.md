@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`RerunTest.aDeltaTablesFolderIsNotTakenForAnExport`.
+`RerunTest.aDeltaTablesFolderIsNotTakenForAnExport`. It failed with the fix taken out.

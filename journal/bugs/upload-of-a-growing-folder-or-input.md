@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`RerunTest.aFileOnStandardInputThatGrowsIsNotCommitted` and `aFileThatIsAddedToTheFolderDuringTheUploadKeepsItFromCommitting`.
+`RerunTest.aFileOnStandardInputThatGrowsIsNotCommitted` and `aFileThatIsAddedToTheFolderDuringTheUploadKeepsItFromCommitting`. Each failed with its part of the fix taken out.

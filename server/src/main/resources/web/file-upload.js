@@ -90,17 +90,12 @@ export class FileUpload extends State {
    * @param {() => Content} progress
    * @param {(cancelled: AbortSignal) => Promise<Result>} step
    */
-  async #work(title, progress, step) {
+  async #work(title, progress, step, mayCancel = true) {
     if (this.isBusy) return null;
     const cancel = new AbortController();
     this.isBusy = true;
     this.stage = () => [
-      element(
-        "div",
-        "heading",
-        element("h2", {}, title),
-        button("Cancel", () => cancel.abort()),
-      ),
+      element("div", "heading", element("h2", {}, title), mayCancel && button("Cancel", () => cancel.abort())),
       progress(),
     ];
     focusOn(".stage");
@@ -311,7 +306,7 @@ export class FileUpload extends State {
   /** @param {Parameters<typeof changeBack>[1]} found */
   async #changeBack(found) {
     const change = () => changeBack(this.#table, found);
-    if (await this.#work("Changing rows back", () => null, change)) this.#preview();
+    if (await this.#work("Changing rows back", () => null, change, /* mayCancel= */ false)) this.#preview();
   }
 
   /**

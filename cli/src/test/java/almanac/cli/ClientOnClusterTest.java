@@ -180,8 +180,9 @@ class ClientOnClusterTest {
     @Test
     void fileThatIsCutIsNotTakenForAnotherWithItsLengthAndChecksum() {
         Table table = almanac.table("acme", "same-crc");
-        byte[] bytes = IntStream.range(0, 700)
-                .mapToObj(row -> row + "," + "x".repeat(50_000))
+        // A file is cut only if its start has enough rows to judge it by.
+        byte[] bytes = IntStream.range(0, 35_000)
+                .mapToObj(row -> row + "," + "x".repeat(1000))
                 .collect(Collectors.joining("\n", "id,a\n", "\n"))
                 .getBytes(StandardCharsets.UTF_8);
         UploadOptions once = UploadOptions.DEFAULT.idempotencyKey("same-crc");

@@ -165,13 +165,15 @@ class FrozenFormatsTest {
                 .containsExactly("agreed,2", "clashed,2", "k,v", "other,1", "stands,2");
     }
 
-    /** The merge comes before the cleaner's first round, which would keep the version before that file. */
+    /** Without {@code history_uploads} the version before that file is never kept, as it otherwise isn't until the cleaner's first round. */
     @Test
     void mergeJustAfterTheUpgradeEndsTheEditThatAnOldFilesUndoBringsBack() throws Exception {
         Exchange overwriting = unpack(ARCHIVES.resolve("0.1.0.zip")).past().stream()
                 .filter(exchange -> exchange.request().path().matches(".*/prices/uploads/.*/commit"))
                 .findFirst()
                 .orElseThrow();
+        ClusterConfig frozen = ClusterFiles.read(almanac.home().resolve("cluster/cluster.json"));
+        new ClusterConfig(frozen.folder(), frozen.nodes(), Map.of("history_uploads", "0")).write();
         ClusterConfig config = started();
         String prices = "/v1/tenants/acme/tables/prices";
 

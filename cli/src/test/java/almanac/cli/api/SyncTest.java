@@ -187,6 +187,20 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    @KnownBug("failed-pass-loses-its-base")
+    void mergeThatIsSavedDuringAPassThatFailsStays() {
+        publish(A);
+        pass(url());
+        publish(B);
+        meanwhile.add(() -> {
+            http.post(table + "/merge", "sku,price\na,9\n").ok();
+            throw new IllegalStateException("the spool's disk has failed");
+        });
+        assertThat(List.of(pass(url()), pass(url()))).containsExactly(Result.FAILED, Result.UPLOADED);
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @Test
     void slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack() {
         String merges = ",'options':{'mode':'merge'}";
         replace("source=tool", A).ok();

@@ -1,0 +1,31 @@
+# After a pass that fails, sync erases a merge from that pass
+
+Names: failed-pass-loses-its-base
+State: open
+
+## Who found it
+
+An independent tester, which is a model.
+
+## How it showed
+
+A merge is saved while sync watches or sends a file. That pass fails or is killed. The next one commits the same bytes, and the merged value is gone. The tester read this, and the test shows it.
+
+## Cause
+
+Each pass is a new upload, with a base of its own.
+
+## Fix
+
+None was built. To keep the base in memory helps neither a killed process nor `--once`. The note would have to hold the upload's key, beside what the source held then.
+But a first download that was cut has no digest, and an old base over newer bytes lets stale merges win, as in [r1-vsync-5](r1-vsync-5.md). Two processes would also share one key, and abort each other's parts.
+
+A merge that comes between the writing of a source and the next pass is replaced in the same way, as by any upload.
+
+## Cost
+
+None.
+
+## Test
+
+`SyncTest.mergeThatIsSavedDuringAPassThatFailsStays` is expected to fail.
