@@ -25,6 +25,9 @@ There were four, and each of the first three is enough.
 A batch's outcome is looked up first. A retry waits for the try that is under way, and a large one isn't even sent meanwhile. A batch or large write that runs out of time gets one more try in the bulk lane,
 with a pack of its own, so that no other table waits. A large message has 2 s more for each megabyte. A row's patches are entered together.
 
+Beside nine loops on a crowded machine, all three tenants' batches now end in 84 s. Beside 24, where each thread had a hundredth of a core, all three were decided in four minutes, but no answer had come back when the script gave up.
+Nodes there miss their pings all the time, and count as down. A store node that is silent for 5 s also ends the second try.
+
 An edit of one row that reads a wide row still has only the prompt lane's time. To give it more would slow every failover down.
 
 ## Cost

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,30 @@ class BacklogTest extends ApiContract {
             wire.reset();
             for (int look = 0; look < 10; look++) {
                 assertThat(usedBytes("serve-1")).isGreaterThanOrEqualTo(1 << 20);
+            }
+        }
+    }
+
+    @Test
+    void compressedExportThatIsNotReadIsChargedForItsCompressor() throws IOException {
+        replace("", PRICES).ok();
+        byte[] head = (literal(":method", "GET")
+                        + literal(":scheme", "http")
+                        + literal(":path", table + "/export")
+                        + literal(":authority", "almanac")
+                        + literal("authorization", "Bearer " + http.token())
+                        + literal("accept-encoding", "zstd"))
+                .getBytes(US_ASCII);
+        byte[] noWindow = {0, 4, 0, 0, 0, 0};
+        URI builder = via("build-1").node();
+        try (Wire wire = new Wire(builder.getHost(), builder.getPort())) {
+            wire.send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").send(frame(SETTINGS, 0, 0, noWindow));
+            // A few of them suffice, so others may fail. Without their compressors, all have under 2 MiB.
+            for (int stream = 1; usedBytes("build-1") < 4 << 20; stream += 2) {
+                if (stream < 100) {
+                    wire.send(frame(HEADERS, END_STREAM | END_HEADERS, stream, head));
+                }
+                via("build-1").get(table + "/export");
             }
         }
     }

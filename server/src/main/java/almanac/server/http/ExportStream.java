@@ -61,7 +61,10 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     @Override
     public void begin(long exported, Schema schema) {
         header = format.start(exported, selection.schemaOf(schema));
-        coding = codingName == null ? null : new ReplyCoding(codingName);
+        if (codingName != null) {
+            exchange.charge().awaitInTurn(ReplyCoding.HELD_BYTES);
+            coding = new ReplyCoding(codingName);
+        }
     }
 
     @Override

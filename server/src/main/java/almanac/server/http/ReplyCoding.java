@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses a streamed reply, at the quickest level. Any thread. */
 final class ReplyCoding implements AutoCloseable {
+    /** About the most that one holds, nearly all of it outside the heap. */
+    static final int HELD_BYTES = 1400 << 10;
+
     /** The quicker first. */
     private static final List<String> NAMES = List.of("zstd", "gzip");
 
