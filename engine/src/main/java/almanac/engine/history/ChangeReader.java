@@ -11,6 +11,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.EntryTags;
@@ -46,6 +47,7 @@ final class ChangeReader {
 
     private long rowBytes;
     private long nameBytes;
+    private long escapeBytes;
 
     ChangeReader(TableName name, Node node, Charge charge, long oldestVersion, @Nullable String onlyKey) {
         this.onlyKey = onlyKey;
@@ -69,7 +71,7 @@ final class ChangeReader {
         while (!commits.isEmpty()
                 && entries.isEmpty()
                 && changes.size() < limit
-                && rowBytes + nameBytes < PageCost.PAGE_BYTES) {
+                && rowBytes + nameBytes + escapeBytes < PageCost.PAGE_BYTES) {
             Snapshot snapshot = commits.remove();
 
             if (snapshot.commit().kind().isOfEdits()) {
@@ -139,6 +141,8 @@ final class ChangeReader {
                 boolean partial = !hasFile && entry.getValue().needsFile();
                 byte[] cells = entry.getValue().cellsOver(fileRows.rows().get(entry.getKey()));
                 rowBytes += cells == null ? 0 : cells.length;
+                escapeBytes += PageCost.escapeBytes(
+                        entry.getKey(), Row.decode(cells, of.schema().cellCount()));
                 Map<String, String> row = cells == null ? null : new StoredRow(of.schema(), key, cells);
                 changes.add(
                         partial

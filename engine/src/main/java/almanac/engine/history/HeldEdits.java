@@ -42,6 +42,12 @@ final class HeldEdits {
 
     private final Portions portions;
     private long bytes;
+    private long mostBytes = Long.MAX_VALUE;
+    private long lastHash;
+
+    /** The first that {@link #describe} has left out for lack of room. */
+    private @Nullable Key leftOut;
+
     private boolean onlyCounts;
 
     HeldEdits(Node node, TableName name, Table table, boolean onlyClashes, Charge charge) {
@@ -73,25 +79,19 @@ final class HeldEdits {
         List<Layer> layers =
                 Run.layers(walksNotes ? table.base().notes() : table.snapshot().edits());
         List<Reads.HeldEdit> items = new ArrayList<>();
+        mostBytes = PageCost.PAGE_BYTES;
         long nextHash = fromHash;
         for (int met = 0; ; ) {
             int wanted = Math.min(limit - items.size(), KEYS_AT_ONCE + met);
             Page<Key> keys = Scans.page(
                     node, layers, table.hash(), nextHash, wanted, this::advance, MergeCursor::key, Long::toString);
             for (List<Key> left = keys.items(); !left.isEmpty(); ) {
-                if (bytes > PageCost.PAGE_BYTES) {
-                    return new Page<>(
-                            items, Page.cursor(table.version(), left.getFirst().hash()));
-                }
                 List<Key> all = left;
                 var some = portions.next(all.size(), (reader, count) -> describe(reader, all.subList(0, count)));
                 items.addAll(some.rows());
                 left = all.subList(some.count(), all.size());
-                // Keys of one hash stay on one page.
-                while (!left.isEmpty()
-                        && left.getFirst().hash() == all.get(some.count() - 1).hash()) {
-                    items.addAll(describe(node.layers(), List.of(left.getFirst())));
-                    left = left.subList(1, left.size());
+                if (leftOut != null) {
+                    return new Page<>(items, Page.cursor(table.version(), leftOut.hash()));
                 }
             }
             if (keys.next() == null) {
@@ -164,6 +164,12 @@ final class HeldEdits {
         List<String> names = schema.cellNames();
         List<Reads.HeldEdit> held = new ArrayList<>();
         for (Key key : keys) {
+            // Keys of one hash stay on one page.
+            if (bytes > mostBytes && key.hash() != lastHash) {
+                leftOut = key;
+                break;
+            }
+            lastHash = key.hash();
             Value stored = entries.get(key);
             Row file = Row.decode(fileRows.get(key), names.size());
             Entry entry = stored == null ? Entry.clear(0, names.size()) : stored.entry(names.size(), file);
@@ -201,6 +207,7 @@ final class HeldEdits {
         bytes += row == null
                 ? 0
                 : row.bytes()
+                        + PageCost.escapeBytes(key, row)
                         + table.schema().columns().stream()
                                 .mapToLong(String::length)
                                 .sum();

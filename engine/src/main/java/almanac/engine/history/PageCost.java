@@ -1,15 +1,19 @@
 package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
+import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
 import almanac.format.snapshot.RowStack;
 import almanac.format.snapshot.Table;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sizes a page by its reply, in which every row repeats the columns' names, and charges for it before it is read. */
 public final class PageCost {
-    static final int PAGE_BYTES = 8 << 20;
+    public static final int PAGE_BYTES = 8 << 20;
 
     /** A page ends, even if it is empty, once it has looked up so many keys that it doesn't list. */
     static final int MOST_PASSED_OVER = 10_000;
@@ -43,6 +47,27 @@ public final class PageCost {
 
     static long namesBytes(Schema schema) {
         return schema.columns().stream().mapToLong(name -> name.length() + 6).sum();
+    }
+
+    /** What JSON's escapes add to a row. */
+    public static long escapeBytes(Key key, @Nullable Row row) {
+        return escapeBytes(key.bytes())
+                + (row == null
+                        ? 0
+                        : Arrays.stream(row.cells())
+                                .mapToLong(PageCost::escapeBytes)
+                                .sum());
+    }
+
+    private static long escapeBytes(byte[] text) {
+        long added = 0;
+        for (byte each : text) {
+            added += switch (each) {
+                case '"', '\\', '\b', '\t', '\n', '\f', '\r' -> 1;
+                default -> each >= 0 && each < ' ' ? 5 : 0;
+            };
+        }
+        return added;
     }
 
     private static int charge(Charge charge, RowStack stack, int limit, long itemBytes) {

@@ -14,6 +14,7 @@ import almanac.engine.storage.Snapshots;
 import almanac.format.bytes.Encoder;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.cells.RowFilter;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.RecordBatch;
@@ -138,10 +139,18 @@ final class RowPages {
         do {
             skippingReads += isSkipping() ? 1 : 0;
             rest = keyed.page(place, isFull() ? 0 : limit - rows.size());
-            rest.items().stream()
-                    .filter(row -> pass(row.key().hash()))
-                    .forEach(row ->
-                            rows.add(new StoredRow(table.schema(), row.key().text(), row.cells())));
+            for (KeyedMatches.Found row : rest.items()) {
+                // Keys of one hash stay on one page.
+                if (bytes > PageCost.PAGE_BYTES && row.key().hash() != place) {
+                    return isAstray()
+                            ? null
+                            : pageUpTo(rowFiles.size(), row.key().hash());
+                }
+                place = row.key().hash();
+                if (pass(place)) {
+                    add(row.key(), row.cells());
+                }
+            }
             if (isAstray()) {
                 return null;
             }
@@ -151,6 +160,12 @@ final class RowPages {
             place = Page.numbers(rest.next(), 1)[0];
         } while (rows.isEmpty() && !isFull() && !rest.items().isEmpty());
         return pageUpTo(rowFiles.size(), place);
+    }
+
+    private void add(Key key, byte[] cells) {
+        rows.add(new StoredRow(table.schema(), key.text(), cells));
+        bytes += nameBytes + key.bytes().length + cells.length;
+        bytes += PageCost.escapeBytes(key, Row.decode(cells, table.schema().cellCount()));
     }
 
     private Listed pageUpTo(int stage, long place) {
@@ -251,8 +266,7 @@ final class RowPages {
                 boolean shows = cells != null && (filter == null || filter.matches(key.bytes(), cells));
                 hidden += shows ? 0 : 1;
                 if (cells != null && shows && pass(key.hash())) {
-                    rows.add(new StoredRow(table.schema(), key.text(), cells));
-                    bytes += nameBytes + key.bytes().length + cells.length;
+                    add(key, cells);
                 }
             }
         }

@@ -10,37 +10,62 @@ import almanac.engine.node.Node;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.RuleOptions;
 import almanac.engine.rebase.Relisting;
+import almanac.format.cells.Key;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.MergeCursor;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Fate;
 import almanac.format.snapshot.Table;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the report of an upload that has ended: the part that is stored, and then its {@link Relisting}. Tasks only. */
 record Reports(Node node, History history, TableName name, Outcome.Ended end, Schema schema) {
     Page<UploadLog.ReportedRow> page(long fromHash, int limit, Charge charge) {
         Relisting rest = end.relisting();
-        return History.unlessExpired(
+        Page<Relisting.Listed> page = History.unlessExpired(
                 node,
                 name,
                 () -> rest != null && rest.covers(fromHash)
                         ? relisted(rest, fromHash, limit, charge)
                         : stored(rest, fromHash, limit, charge));
+        return fitted(page);
     }
 
-    private Page<UploadLog.ReportedRow> stored(@Nullable Relisting rest, long fromHash, int limit, Charge charge) {
+    /** The page was sized by its rows as they are stored, and may be much larger as a reply. */
+    private Page<UploadLog.ReportedRow> fitted(Page<Relisting.Listed> page) {
+        List<UploadLog.ReportedRow> rows = new ArrayList<>();
+        long bytes = 0;
+        long lastHash = 0;
+        for (Relisting.Listed listed : page.items()) {
+            Key key = listed.key();
+            if (bytes > PageCost.PAGE_BYTES && key.hash() != lastHash) {
+                return new Page<>(rows, Page.cursor(key.hash()));
+            }
+            rows.add(new UploadLog.ReportedRow(key.text(), schema, listed.fate()));
+            bytes += Stream.of(listed.fate().before(), listed.fate().after())
+                    .filter(Objects::nonNull)
+                    .mapToLong(row -> row.bytes() + PageCost.escapeBytes(key, row))
+                    .sum();
+            lastHash = key.hash();
+        }
+        return new Page<>(rows, page.next());
+    }
+
+    private Page<Relisting.Listed> stored(@Nullable Relisting rest, long fromHash, int limit, Charge charge) {
         List<Layer> layers = Run.layers(end.report());
-        Page<UploadLog.ReportedRow> page = Scans.page(
+        Page<Relisting.Listed> page = Scans.page(
                 node,
                 layers,
                 node.table(name).hash(),
                 fromHash,
                 PageCost.ofRowPairs(charge, schema, layers, limit),
                 at -> nextListed(at) && (rest == null || !rest.covers(at.hash())),
-                at -> new UploadLog.ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
+                at -> new Relisting.Listed(at.key(), Fate.decode(at.value())),
                 Page::cursor);
         // A scan that runs out of reads may have gone past the stored rows' end.
         return rest != null && (page.next() == null || rest.covers(Page.numbers(page.next(), 1)[0]))
@@ -48,19 +73,14 @@ record Reports(Node node, History history, TableName name, Outcome.Ended end, Sc
                 : page;
     }
 
-    private Page<UploadLog.ReportedRow> relisted(Relisting rest, long fromHash, int limit, Charge charge) {
+    private Page<Relisting.Listed> relisted(Relisting rest, long fromHash, int limit, Charge charge) {
         long version = end.orThrow().version();
         Table after = history.at(name, version);
-        Page<Relisting.Listed> page = history.reading(name, version - 1, before -> {
+        return history.reading(name, version - 1, before -> {
             int most = PageCost.ofRowPairs(
                     charge, schema, Run.layers(before.snapshot().edits()), limit);
             return rest.page(node, name, before, after, end.report(), fromHash, most);
         });
-        return new Page<>(
-                page.items().stream()
-                        .map(row -> new UploadLog.ReportedRow(row.key().text(), schema, row.fate()))
-                        .toList(),
-                page.next());
     }
 
     private boolean nextListed(MergeCursor at) {
