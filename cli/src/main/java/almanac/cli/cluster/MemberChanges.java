@@ -13,7 +13,6 @@ import almanac.server.config.ClusterException;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
-import almanac.server.config.SecretFile;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.ClusterCalls;
 import almanac.server.node.OperatorMap;
@@ -170,6 +169,7 @@ public final class MemberChanges implements AutoCloseable {
                 remove(node, members, false);
             }
         }
+        nameThoseAway("any changed settings");
         List<NodeConfig> restarted = restart.roll(inService());
         await("the members are settled", Set.of(Wait.VOTERS, Wait.STORES), _ -> true);
         return restarted;
@@ -177,7 +177,7 @@ public final class MemberChanges implements AutoCloseable {
 
     public void rotateAdminToken() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
-        nameThoseAway(cluster, cluster.adminTokenFile());
+        nameThoseAway("the new admin.token");
         try (OperatorMap map = new OperatorMap(cluster, PeerNetwork.forOperator(cluster))) {
             Consumer<String> revoke = old -> {
                 Token replaced = Token.ofReplacedAdmin(old);
@@ -190,16 +190,17 @@ public final class MemberChanges implements AutoCloseable {
     /** Restarts the pointer nodes, one at a time. */
     public void rotateSecret() throws IOException, InterruptedException {
         ClusterConfig cluster = inService();
-        nameThoseAway(cluster, cluster.secretFile());
+        nameThoseAway("the new cluster.secret");
         new Rotation(cluster, machines, log, _ -> {})
                 .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, true).roll(cluster));
     }
 
-    private void nameThoseAway(ClusterConfig inService, SecretFile rotated) {
+    private void nameThoseAway(String lacked) {
+        ClusterConfig inService = inService();
         for (NodeConfig node : members().nodes()) {
             if (inService.named(List.of(node.id())).isEmpty()) {
-                log.accept(node.id() + " is away and was replaced, so it is left out. Copy the new "
-                        + rotated.path().getFileName() + " to it before it returns.");
+                log.accept(node.id() + " is away and was replaced, so it is left out. Give it " + lacked
+                        + " before it returns.");
             }
         }
     }
