@@ -1,7 +1,7 @@
 # A bad sector under a file that is written in part failed every write
 
 Names: ops2-2, bad-sector-under-a-partial-write
-State: open for a store node with no sound peer, where some erased bytes stay. The rest is fixed
+State: open. The writes are fixed, but some erased bytes stay
 
 ## Who found it
 
@@ -24,21 +24,19 @@ A write of part of a block must first read the block, so it fails for ever. Earl
 
 Appends to a store's log and to Ratis's already move to a new file after a failure.
 
-Erased bytes still stayed in the bad sector, and behind a header that lay in it. Another model had such logs go as a whole:
-
-- A log whose wiping fails is closed, its live objects are moved, and it is deleted.
-- So is one with a sector that was bad at the start, though that may hide saved records. The node first rereads it for 10 minutes. It must have caught up with its peers, and each of its objects must have another holder that reports no damage at all.
+Erased bytes still stayed in the bad sector, and behind a header that lay in it. So a log whose wiping fails is now closed, its live objects are moved, and it is deleted.
 
 ## What is open
 
-A sole store node, or one whose peers all have damage too, keeps a log that hides records. Behind an unreadable header a deleted object looks like a saved one, whose only replica may yet be read again.
-A second mark at a record's end would tell those that were deleted before the start. It would not help with a table that is purged afterwards, since no listing shows its object. No fix is known for that.
+A log with a sector that was bad at the start stays. Behind an unreadable header a deleted object looks like a saved one, whose only replica may yet be read again.
+
+Another model had such a log deleted once the node had caught up with sound peers. That [lost saved rows](r3-vstore-1.md), and was undone.
+A second mark at a record's end would tell those that were deleted before the start. It would not help with a table that is purged afterwards, since no listing shows the hidden object.
 
 ## Cost
 
-None in normal work. A hidden object that no peer has, which takes two more faults, is given up after 10 minutes.
+None in normal work.
 
 ## Test
 
-`NodeFolderTest`, `WitnessTest`, `CopyDiskTest`, `HiddenRecordsTest.deletedObjectLeavesTheDiskThoughItsHeaderIsHidden`, and in `LogFailureTest`, `badSectorKeepsOnlyWhatIsInItFromBeingWiped` and `hiddenRecordsAreGivenUpOnlyAfterLongAndOnceThePeersHaveSuppliedThem`.
-`LogFailureTest.deletedContentIsWipedBehindAHeaderInABadSector` has no peer, and is expected to fail.
+`NodeFolderTest`, `WitnessTest`, `CopyDiskTest` and `LogFailureTest.badSectorKeepsOnlyWhatIsInItFromBeingWiped`. `LogFailureTest.deletedContentIsWipedBehindAHeaderInABadSector` is expected to fail.

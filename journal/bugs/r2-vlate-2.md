@@ -21,7 +21,7 @@ The era is checked after each request to S3, and every 5 s. These changes made n
 
 ## Cost
 
-Each such change waits for one read of the mark. While the store is out of reach, these changes get 503 like all other writes, so no token can be revoked then.
+Each such change waits for one read of the mark. While the store is out of reach, these changes get 503 like all other writes. A revocation [takes effect all the same](r3-vstore-2.md).
 
 ## Test
 

@@ -57,6 +57,11 @@ public interface PointerStore {
      */
     CompletableFuture<Long> barrier();
 
+    /** Fails with {@code UNAVAILABLE} unless the object store says that no other group has taken this one's place. */
+    default CompletableFuture<Boolean> requireLatestEra() {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /**
      * Committed changes after a revision, as soon as there are any, or none after a short wait. The revision of the
      * answer is never below the one given. Fails with {@code UNAVAILABLE}.

@@ -228,6 +228,8 @@ public final class Tokens {
             }
         });
         revocations.announce(List.of(id));
+        // Only now, so that the token stops even while the store is out of reach.
+        scheduler.await(node.pointers().requireLatestEra());
     }
 
     /** Those of a tenant that is being deleted, for as long as that is its record. */

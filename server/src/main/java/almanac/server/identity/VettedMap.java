@@ -10,6 +10,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.tenant.Tenants;
+import almanac.engine.tenant.Token;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -126,7 +127,7 @@ final class VettedMap implements PointerStore {
     private static boolean changesTenants(List<Swap> swaps) {
         for (Swap swap : swaps) {
             for (Update update : swap.updates()) {
-                if (Tenants.isTheirs(update.key())) {
+                if (Tenants.isTheirs(update.key()) && !revokes(update)) {
                     return true;
                 }
             }
@@ -134,11 +135,19 @@ final class VettedMap implements PointerStore {
         return false;
     }
 
+    private static boolean revokes(Update update) {
+        byte[] value = update.value();
+        return value != null
+                && update.key().startsWith(Token.FAMILY.prefix())
+                && Token.FAMILY.decoder().apply(value).revoked();
+    }
+
     /**
      * A write to a table learns from its put that another group has taken the store. A change of the map alone has to ask. It asks
-     * first, since its retry would take a swap that had landed for a success.
+     * first, since its retry would take a swap that had landed for a success. Only a revocation asks afterwards, at each try.
      */
-    private CompletableFuture<?> requireLatestEra() {
+    @Override
+    public CompletableFuture<Boolean> requireLatestEra() {
         return confirmEra()
                 .exceptionallyCompose(failure -> refusal != null || store.nodes() == null
                         ? failedFuture(failure)

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -12,9 +11,6 @@ import java.util.function.Consumer;
  * reconciles with it can call an object absent until the errors have passed, or have outlasted the rounds of doubt that {@link LocalReads} gives to any other.
  */
 final class HiddenRecords {
-    /** Ten minutes by default. */
-    private static final int ROUNDS_OF_HOPE = 600;
-
     private final Consumer<Stored.InLog> publish;
     private volatile List<LogFile> logs = List.of();
     private volatile long rounds;
@@ -30,22 +26,6 @@ final class HiddenRecords {
     /** Any thread. */
     boolean areInDoubt() {
         return rounds < LocalReads.ROUNDS_OF_DOUBT && !logs.isEmpty();
-    }
-
-    /** Any thread. */
-    boolean areNone() {
-        return logs.isEmpty();
-    }
-
-    /**
-     * No deletion can reach a hidden record, so its log has to go as a whole. That waits until the node has copied whatever its
-     * peers have of them. The same thread as {@link #reread}.
-     */
-    void giveUpIf(BooleanSupplier peersHaveSupplied) {
-        if (rounds >= ROUNDS_OF_HOPE && !areNone() && peersHaveSupplied.getAsBoolean()) {
-            logs.forEach(LogFile::giveUpHidden);
-            logs = List.of();
-        }
     }
 
     /** One round, which counts only if the disk gives another file. Blocks, and is called again and again by one thread. */

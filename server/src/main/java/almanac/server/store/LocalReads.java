@@ -136,11 +136,6 @@ final class LocalReads {
         return List.copyOf(corrupt.values());
     }
 
-    /** Doesn't block. */
-    boolean hasCorrupt() {
-        return !corrupt.isEmpty();
-    }
-
     boolean isCorrupt(Stored stored) {
         return stored.equals(corrupt.get(stored.seal().name()));
     }

@@ -386,13 +386,6 @@ final class LogFile {
         return !unreadSectors.isEmpty();
     }
 
-    /** From now on it counts as sparse, so that its known records are moved and the file goes. */
-    void giveUpHidden() {
-        isCondemned = true;
-        unreadSectors = new BitSet();
-        found.clear();
-    }
-
     boolean isDead() {
         return finished && !isPartlyUnknown() && liveBytes.get() == 0;
     }

@@ -1,9 +1,7 @@
 package almanac.server.store;
 
-import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.StoreEpoch;
 import almanac.server.config.ClusterConfig;
-import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,19 +95,6 @@ final class StorePeers {
 
     Stream<PeerFollower> followers() {
         return view.followers.stream();
-    }
-
-    /** Whether each object of this node has another holder that can read its whole disk. Blocks. */
-    boolean areEnoughSound() {
-        Placement now = placement();
-        long doubtful = followers()
-                .map(PeerFollower::peer)
-                .filter(peer -> !line.post(peer.node(), Wire.STATE, Buffer.buffer(), Patience.with(Lane.BULK, peer))
-                        .thenApply(Wire.NODE_STATE::decode)
-                        .handle((state, failure) -> failure == null && state.isSound())
-                        .join())
-                .count();
-        return now.epoch().isSettled() && doubtful < now.replicas() - 1;
     }
 
     Wire.RepairLag repairLag() {

@@ -109,7 +109,7 @@ public final class StoreService implements AutoCloseable {
                 () -> recovered,
                 inDoubt,
                 this::vouches,
-                () -> new Wire.State(objects.space().hasRoomForUploads(), slow, hasLostDisk.getAsBoolean(), isSound()),
+                () -> new Wire.State(objects.space().hasRoomForUploads(), slow, hasLostDisk.getAsBoolean()),
                 new Missed(peers::followers),
                 peers::fence,
                 peers::repairLag);
@@ -325,10 +325,6 @@ public final class StoreService implements AutoCloseable {
                 && peers.followers().allMatch(PeerFollower::hasFullyCompared);
     }
 
-    private boolean isSound() {
-        return objects.hidden().areNone() && !reads.hasCorrupt() && !hasLostDisk.getAsBoolean();
-    }
-
     private void followNewPeers() {
         threads.removeIf(thread -> thread.getState() == Thread.State.TERMINATED);
         peers.followers().filter(followed::add).forEach(follower -> {
@@ -394,10 +390,7 @@ public final class StoreService implements AutoCloseable {
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
         Path another = folder.resolve(Disk.IDENTITY_FILE);
         repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(another));
-        repeat("store-reread-logs", () -> repairMillis, () -> {
-            objects.hidden().reread(another);
-            objects.hidden().giveUpIf(() -> hasCaughtUp() && peers.areEnoughSound());
-        });
+        repeat("store-reread-logs", () -> repairMillis, () -> objects.hidden().reread(another));
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
         repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
         repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);

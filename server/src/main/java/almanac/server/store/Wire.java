@@ -143,21 +143,16 @@ final class Wire {
     static final Codec<RepairLag> REPAIR_LAG = new Codec<>(
             (out, lag) -> out.appendLong(lag.fence).appendLong(lag.millis),
             in -> new RepairLag(in.getLong(), in.getLong()));
-    /**
-     * What a probe learns.
-     *
-     * @param isSound whether it knows of nothing on its disk that it can't read
-     */
-    record State(boolean hasRoomForUploads, boolean isSlow, boolean hasLostDisk, boolean isSound) {}
+    /** What a probe learns. */
+    record State(boolean hasRoomForUploads, boolean isSlow, boolean hasLostDisk) {}
 
     static final Codec<State> NODE_STATE = new Codec<>(
             (out, state) -> {
                 flag(out, state.hasRoomForUploads());
                 flag(out, state.isSlow());
                 flag(out, state.hasLostDisk());
-                flag(out, state.isSound());
             },
-            in -> new State(in.get() != 0, in.get() != 0, in.get() != 0, in.get() != 0));
+            in -> new State(in.get() != 0, in.get() != 0, in.get() != 0));
     static final Codec<List<String>> NAMES = new Codec<String>(Wire::text, Wire::name).list();
     static final Codec<List<Range>> RANGES = new Codec<Range>(
                     (out, range) ->

@@ -8,6 +8,8 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Token;
 import almanac.server.copy.MemoryStore;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -114,8 +116,11 @@ class VettedMapTest {
     @ParameterizedTest
     @ValueSource(strings = {"token/1", "tenant/acme", "tenant-keys/acme", "limits/acme"})
     void groupThatAnotherHasOvertakenChangesNoTenantOrToken(String key) {
+        byte[] live = Token.FAMILY
+                .encoder()
+                .apply(new Token(Grant.ADMIN, new byte[0], false, "", null, null, false, null, null));
         List<PointerStore.Swap> change =
-                List.of(new PointerStore.Swap(List.of(), List.of(new PointerStore.Update(key, new byte[1]))));
+                List.of(new PointerStore.Swap(List.of(), List.of(new PointerStore.Update(key, live))));
         map.changesAfter(0).join();
         map.swap(change).join();
         ofStore.see(history.restart(first, 101));
@@ -123,6 +128,19 @@ class VettedMapTest {
         assertThatThrownBy(map.swap(change)::join).hasMessageContaining("older than what the store");
         assertThat(sent).hasSize(1);
         assertIdle();
+    }
+
+    @Test
+    void revocationIsSentWithoutTheStoresWordButNotConfirmed() {
+        byte[] revoked = Token.FAMILY.encoder().apply(Token.ofReplacedAdmin("leaked"));
+        map.changesAfter(0).join();
+        ofStore.see(history.restart(first, 101));
+
+        map.swap(List.of(new PointerStore.Swap(List.of(), List.of(new PointerStore.Update("token/1", revoked)))))
+                .join();
+
+        assertThat(sent).hasSize(1);
+        assertThatThrownBy(map.requireLatestEra()::join).hasMessageContaining("older than what the store");
     }
 
     @Test

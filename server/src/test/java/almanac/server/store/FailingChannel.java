@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An open file that reports each failure once, to whoever asks first, as Linux does. */
 final class FailingChannel extends FileChannel {
@@ -16,6 +17,8 @@ final class FailingChannel extends FileChannel {
     boolean failsNextRead;
     /** The sector that starts here fails every read, and every write of only part of it. */
     volatile long badSector = -4096;
+
+    final AtomicInteger badReads = new AtomicInteger();
 
     FailingChannel(FileChannel file) {
         this.file = file;
@@ -97,6 +100,7 @@ final class FailingChannel extends FileChannel {
             throw new IOException("Input/output error");
         }
         if (position < badSector + 4096 && position + into.remaining() > badSector) {
+            badReads.incrementAndGet();
             throw new IOException("Input/output error");
         }
         return file.read(into, position);

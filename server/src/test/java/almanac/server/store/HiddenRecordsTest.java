@@ -1,7 +1,6 @@
 package almanac.server.store;
 
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.ErrorCode;
@@ -51,7 +50,7 @@ class HiddenRecordsTest extends StoreScenario {
     @Test
     void peersThatCaughtUpBeforeTheDoubtStillVouchButTheirLagGrows() throws IOException {
         start(3, Map.of());
-        fillALog();
+        fillALog(2, 1);
         cluster.awaitObjects(0, 2);
         cluster.stop(2);
         long stoppedNanos = System.nanoTime();
@@ -88,55 +87,52 @@ class HiddenRecordsTest extends StoreScenario {
     }
 
     @Test
-    void deletedObjectLeavesTheDiskThoughItsHeaderIsHidden() throws IOException {
-        start(3, Map.of("store_repair_millis", "2"));
-        putOnlyAt(2, "purged", "secret".repeat(2000).getBytes(ISO_8859_1));
-        putOnlyAt(2, "kept", ObjectStoreContract.contentOf("kept", 100_000));
-        saved.put("kept", 100_000);
+    void onlyReplicaOutlastsALongReadErrorBesideSoundPeers() throws IOException {
+        start(2, Map.of("store_repair_millis", "1"));
+        fillALog(1, 0);
+        cluster.stopAll();
+        Files.move(cluster.folderOf(0), folder.resolve("lost"));
+        cluster.start(1, this::withABadSector);
+        cluster.startAll();
+        // It is tried in each of 60 rounds of doubt, and then in every sixtieth.
+        StoreCluster.await(
+                "over 600 rounds have passed", () -> logs.getFirst().badReads.get() > 80 * Disk.READ_ATTEMPTS);
+
+        logs.forEach(log -> log.badSector = -4096);
+
         cluster.awaitObjects(0, 2);
-        cluster.awaitObjects(1, 2);
-        cluster.stop(2);
-        Path log = Disk.durableFiles(cluster.folderOf(2).resolve(LocalObjects.SMALL))
-                .getFirst();
-        assertThat(log).content(ISO_8859_1).contains("secret");
-        startWithABadSector();
-        Files.delete(anotherFile());
-        cluster.client().delete(List.of("purged")).join();
-
-        StoreCluster.await("the log is gone", () -> Files.notExists(log));
-
-        cluster.stop(0);
-        cluster.stop(1);
         assertContents();
     }
 
     private void hideTheOnlyReplica() throws IOException {
         start(3, Map.of());
         cluster.stop(0);
-        fillALog();
+        fillALog(2, 1);
         cluster.stopAll();
         Files.move(cluster.folderOf(1), folder.resolve("lost"));
         startWithABadSector();
     }
 
-    private void fillALog() {
+    private void fillALog(int node, int peer) {
         for (String name : List.of("hidden", "shown")) {
-            putOnlyAt(2, name, ObjectStoreContract.contentOf(name, 10_000));
+            putOnlyAt(node, name, ObjectStoreContract.contentOf(name, 10_000));
             saved.put(name, 10_000);
         }
-        cluster.awaitObjects(1, 2);
+        cluster.awaitObjects(peer, 2);
     }
 
     /** No round of doubt counts while another file fails too, and a folder fails every read. */
     private void startWithABadSector() throws IOException {
         Files.createDirectory(anotherFile());
-        cluster.start(2, file -> {
-            FailingChannel log = new FailingChannel(LogFile.FROM_DISK.open(file));
-            log.badSector = 0;
-            logs.add(log);
-            return log;
-        });
+        cluster.start(2, this::withABadSector);
         cluster.startAll();
+    }
+
+    private FailingChannel withABadSector(Path file) throws IOException {
+        FailingChannel log = new FailingChannel(LogFile.FROM_DISK.open(file));
+        log.badSector = 0;
+        logs.add(log);
+        return log;
     }
 
     private Path anotherFile() {

@@ -173,24 +173,6 @@ class LogFailureTest {
     }
 
     @Test
-    void hiddenRecordsAreGivenUpOnlyAfterLongAndOnceThePeersHaveSuppliedThem() throws IOException {
-        fillAndFailASector();
-        log.finish();
-        log.recover();
-        HiddenRecords hidden = new HiddenRecords(_ -> {});
-        hidden.watch(List.of(log));
-        for (int round = 0; round < 600; round++) {
-            hidden.giveUpIf(() -> true);
-            hidden.reread(path);
-        }
-        hidden.giveUpIf(() -> false);
-        assertThat(log.isDead()).isFalse();
-
-        hidden.giveUpIf(() -> true);
-        assertThat(log.isDead()).isTrue();
-    }
-
-    @Test
     void tornRecordIsLeftOutThoughAnotherSectorIsBad() throws IOException {
         while (log.size() < 3 * 4096) {
             append("object" + log.size());
