@@ -13,10 +13,14 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -60,7 +64,7 @@ public final class Enrich {
             return CompletableFuture.completedFuture(line);
         }
         String opened = line.substring(0, line.lastIndexOf('}')) + (event.isEmpty() ? "" : ",");
-        return fieldsFor(lookups, event)
+        return fieldsFor(lookups, textsIn(line))
                 .thenApply(added -> opened + JSON.writeValueAsString(added).substring(1));
     }
 
@@ -73,17 +77,30 @@ public final class Enrich {
         }
     }
 
+    /** An event's plain values as they are written, since the number 10.10 is another key than 10.1. */
+    private static Map<String, String> textsIn(String event) {
+        Map<String, String> texts = new HashMap<>();
+        try (JsonParser parser = JSON.createParser(event)) {
+            parser.nextToken();
+            for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+                JsonToken value = parser.nextToken();
+                texts.put(name, value.isStructStart() || value == JsonToken.VALUE_NULL ? "" : parser.getString());
+            }
+        }
+        return texts;
+    }
+
     /** Never fails: an event that can't be enriched is passed on with the reason. */
-    private static CompletableFuture<ObjectNode> fieldsFor(Lookups lookups, ObjectNode event) {
+    private static CompletableFuture<ObjectNode> fieldsFor(Lookups lookups, Map<String, String> event) {
         ObjectNode added = JSON.createObjectNode();
         TableName hosts;
         try {
-            hosts = new TableName(event.path("tenant").asString(""), "hosts");
+            hosts = new TableName(event.getOrDefault("tenant", ""), "hosts");
         } catch (IllegalArgumentException badTenant) {
             return CompletableFuture.completedFuture(added.put("hosts_error", "invalid_request"));
         }
         // The callback runs on the client's network thread, so it must not block.
-        return lookups.getAsync(new Query(hosts, List.of(event.path("host").asString(""))))
+        return lookups.getAsync(new Query(hosts, List.of(event.getOrDefault("host", ""))))
                 .handle((rows, failure) -> failure instanceof AlmanacClientException error
                         ? added.put("hosts_error", error.code())
                         : added.put("hosts_version", rows.version())

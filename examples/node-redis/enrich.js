@@ -43,13 +43,15 @@ function eventIn(line) {
   }
 }
 
+const textOf = (value) => (value === undefined || typeof value === "object" ? "" : String(value));
+
 async function enrich(line) {
   const event = eventIn(line);
   if (!event) return line + "\n";
-  const table = `${event.tenant ?? ""}/hosts`;
+  const table = `${textOf(event.tenant)}/hosts`;
   const added = {};
   try {
-    const [version, , columns, values] = await lookUp(table, String(event.host ?? ""));
+    const [version, , columns, values] = await lookUp(table, textOf(event.host));
     versions.set(table, Math.max(version, versions.get(table) ?? 0));
     added.hosts_version = version;
     added.host_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
