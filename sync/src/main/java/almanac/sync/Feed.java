@@ -133,6 +133,11 @@ final class Feed {
         } catch (RefusedException e) {
             if (isLasting(e)) {
                 refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
+            } else if (LOST_RACES.contains(e.code())
+                    && new Note(table, address).condition().equals(note.condition())) {
+                // No other sync has won. A new try would hide that it takes a later base.
+                return ended(
+                        Result.FAILED, messageOf(e) + " The next pass sends the file again, over whatever came since.");
             }
             throw e;
         }

@@ -201,6 +201,17 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void passFailsIfAMergeSinceItsBaseDoesNotFitTheFile() {
+        publish(A);
+        pass(url());
+        publish("sku,price,unit\na,2,each\nb,2,each\n");
+        meanwhile.add(() -> http.post(table + "/merge", "sku,price\na,9\n").ok());
+        assertThat(sync(url(), ",'options':{'allow_schema_change':true}").once())
+                .isFalse();
+        assertThat(rows()).containsExactly("a,9", "b,1");
+    }
+
+    @Test
     void slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack() {
         String merges = ",'options':{'mode':'merge'}";
         replace("source=tool", A).ok();
