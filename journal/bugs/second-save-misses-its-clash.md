@@ -21,7 +21,7 @@ The model has two fields. The engine leaves that value in a note of the former e
 
 ## Cost
 
-None, and no format changes. A note that 0.2.0 has written in this way still misses one clash.
+None, and no format changes. A note that 0.2.0 has written in this way [still misses one clash](old-note-misses-its-clash.md).
 
 ## Test
 
