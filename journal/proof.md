@@ -33,7 +33,7 @@ A log names its voters' addresses, so a pledge is void once one has changed.
 [experiments/proof](../experiments/proof/voters.pml) has three voters on two hosts each, in Spin. A disk may come back with any prefix of its log, or with the log before its last truncation.
 
 With three terms, three entries and two crashes, the whole search had 126 million states and no fault. Each rule is needed: with a third crash allowed, Spin finds a lost entry or a term led twice
-without the term, the acknowledgements, the leader's commits, the runs or their series. A whole search with three crashes was stopped for want of memory.
+without the term, the acknowledgements, the leader's commits, the runs or their series. A whole search with three crashes was stopped for want of memory, after 135 million states with no fault.
 
 The model has no changes of voters, no eras and no group of five. Those rest on the argument beside `Word`, and on tests.
 

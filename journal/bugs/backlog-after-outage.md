@@ -29,6 +29,7 @@ A control had no outage, and only held that period's edits back in the caller. A
 Each was run once. Neither was run at a load near 25, where the script begins to fail.
 
 A later trace found [two more loops](../outages.md#the-backlog-after-an-outage).
+At its last run, on three cores at a load of 124, the script couldn't tell: they didn't carry 200 edits a second even before the outage.
 
 ## Cost
 

@@ -35,5 +35,7 @@ Such a snapshot's copy gains one run with each request that the leader never log
 
 `PointerStallTest.memberResumesThoughItsJoinMetADiskThatHadJustHung` and `ComebackTest.memberKeepsItsPledgeWhileAWordIsLate`. Each fails without its fix.
 
+On real processes, a joining voter and a follower were killed as the join reached the leader's log, and the first was started again. Writes went on after 9 s, where without the fix none did in 90 s. Each was run once.
+
 The first was an expected failure before, and on starved cores it passed in 8 runs of 14, which failed CI. Its "hung" disk was a lock of one run of Ratis. After 30 s the member started Ratis anew, which freed it, and it then raced to commit the join.
 Now the join's own entry brings the fault on, and the member is stopped.

@@ -353,7 +353,7 @@ class ComebackTest {
             group.start(member);
             group.awaitReady();
             group.put("key", "old");
-            group.crash(member);
+            group.stopAsPlanned(member);
             return Files.exists(receipt);
         });
         group.proofs(member).forget();

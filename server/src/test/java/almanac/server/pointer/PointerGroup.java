@@ -205,13 +205,12 @@ final class PointerGroup implements AutoCloseable {
         awaitReady();
     }
 
-    /** As a power cut, which leaves no proof, and no pledge with another member. */
+    /** As a power cut, which leaves no proof. */
     void stop(int... members) {
         crash(members);
         for (int member : members) {
             try {
                 proofs(member).forget();
-                Files.deleteIfExists(folder(member).resolve("receipt"));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -222,11 +221,21 @@ final class PointerGroup implements AutoCloseable {
         return ProofFolder.of(node(member).id(), folder(member));
     }
 
-    /** Ends only the processes. */
+    /** Ends only the processes. None leaves its pledge with another, as one would that has long seemed needed. */
     void crash(int... members) {
-        IntStream.of(members)
-                .parallel()
-                .forEach(member -> running.remove(member).close());
+        IntStream.of(members).parallel().forEach(member -> {
+            try {
+                Path inPlaceOfTheDraft = Files.createDirectories(folder(member).resolve("receipt.new"));
+                stopAsPlanned(member);
+                Files.delete(inPlaceOfTheDraft);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    void stopAsPlanned(int member) {
+        running.remove(member).close();
     }
 
     void stopAll() {
