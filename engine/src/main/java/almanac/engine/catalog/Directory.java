@@ -68,6 +68,8 @@ public final class Directory {
     /** For tables by their hash, a revision since which the mirror has heard of no change to their whereabouts. */
     private final long[] settledSince = new long[BUCKETS];
 
+    private long newestFound;
+
     public Directory(Scheduler scheduler, Catalog catalog, Members members, Calls calls, long mostBytes) {
         this.scheduler = scheduler;
         this.catalog = catalog;
@@ -84,6 +86,7 @@ public final class Directory {
             catalog.onChange(this::changed);
             catalog.onReload(() -> {
                 remembered.clear();
+                newestFound = 0;
                 sweep.clear();
                 Arrays.fill(settledSince, catalog.revision());
             });
@@ -138,6 +141,11 @@ public final class Directory {
         return scheduler.await(found).whereabouts();
     }
 
+    /** One that covers all that it has said. Tasks only. */
+    public long revision() {
+        return Math.max(catalog.revision(), newestFound);
+    }
+
     private Found answer(Ask ask) {
         if (!catalog.awaitUntil(() -> catalog.hasSynced() && catalog.revision() >= ask.least(), FIND_MILLIS)) {
             throw ErrorCode.UNAVAILABLE.because("This node's mirror is behind.");
@@ -163,6 +171,7 @@ public final class Directory {
     }
 
     private Found remember(TableName table, Found found) {
+        newestFound = Math.max(newestFound, found.revision());
         if (found.revision() >= settledSince[bucket(table)] && !isMirrored(table)) {
             remembered.computeIfAbsent(table, this::enter).whereabouts = found.whereabouts();
             while (sweep.size() > mostTables) {

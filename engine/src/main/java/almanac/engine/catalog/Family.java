@@ -28,8 +28,7 @@ public record Family<T>(
     }
 
     /** For what must go on past a record that it can't read. */
-    @Nullable
-    T decodeOrNull(byte[] bytes) {
+    public @Nullable T decodeOrNull(byte[] bytes) {
         try {
             return decoder.apply(bytes);
         } catch (RuntimeException unreadable) {

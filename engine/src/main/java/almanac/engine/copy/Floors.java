@@ -67,6 +67,11 @@ public final class Floors {
         note(name, version, revision);
     }
 
+    /** Before the node calls a table absent, so that its next process forwards to no copy that has missed the drop. */
+    public void noteAbsent(TableName name, long revision) {
+        notes.leave(Source.OWN, name, revision);
+    }
+
     /** Whether the mirror has all of the table that an earlier process has forwarded. A borrowed one may not. */
     boolean isInMirror(TableName name) {
         return catalog.revision() >= notes.inherited(Source.OTHER, name);

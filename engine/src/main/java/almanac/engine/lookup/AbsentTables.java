@@ -112,6 +112,7 @@ final class AbsentTables {
             if (certain && seemsAbsent(table)) {
                 remember(table);
             }
+            floors.noteAbsent(table, directory.revision());
             throw new AlmanacException(
                     hasToken ? table.notFound(FRESH) : notFound(table, labelMillis, scheduler.monotonicMillis()));
         }

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.ServingRun;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.FloorNotes;
 import almanac.engine.copy.Standstills;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Proof;
 import almanac.engine.task.Tasks;
@@ -78,6 +80,9 @@ public final class Resumption implements Standstills, FloorNotes {
             }
         });
         if (copies == null) {
+            // Taking the note over may fail, which the feed's witness must not.
+            var _ = current();
+            catalog.beforeChanges(this::noteDrops);
             node.scheduler()
                     .start("inherit the floors", () -> Watermark.leftIn(proof).ifPresent(this::inheritFloorsWhenDue));
             node.scheduler().start(BEGIN_RUN, this::beginRunWithoutCopies);
@@ -154,6 +159,24 @@ public final class Resumption implements Standstills, FloorNotes {
 
     private long hash(String text) {
         return new KeyHash(node.settings().seed()).of(text.getBytes(UTF_8));
+    }
+
+    /** Once the mirror shows a drop, any thread may call the table absent. */
+    private void noteDrops(Changes changes) {
+        if (changes.complete()) {
+            current().raiseOwnFloors(changes.revision());
+            return;
+        }
+        String prefix = Pointer.FAMILY.prefix();
+        for (Change change : changes.changes()) {
+            if (change.key().startsWith(prefix)
+                    && Optional.ofNullable(change.value())
+                            .map(Pointer.FAMILY::decodeOrNull)
+                            .filter(Pointer::exists)
+                            .isEmpty()) {
+                current().raiseFloor(Source.OWN, hash(change.key().substring(prefix.length())), changes.revision());
+            }
+        }
     }
 
     private void beginRunWithoutCopies() {

@@ -76,8 +76,8 @@ final class Watermark {
      */
     Watermark next(Proof proof, long run, long era, long revision, long newestFloor) {
         Watermark draft = blank();
+        draft.raiseOwnFloors(revision);
         for (int place = 0; place < FLOOR_PLACES; place++) {
-            draft.raiseFloor(Source.OWN, place, revision);
             draft.raiseFloor(
                     Source.OTHER, place, Math.min(floor(Source.OTHER, place), Math.max(revision, newestFloor)));
         }
@@ -111,6 +111,12 @@ final class Watermark {
     void raiseFloor(Source source, long tableHash, long revision) {
         if (revision > floor(source, tableHash)) {
             set(floorAt(source, tableHash), revision);
+        }
+    }
+
+    void raiseOwnFloors(long revision) {
+        for (int place = 0; place < FLOOR_PLACES; place++) {
+            raiseFloor(Source.OWN, place, revision);
         }
     }
 

@@ -262,9 +262,7 @@ class FloorsTest {
             assertThat(versionFrom(scene, asked, TABLE, 2)).isEqualTo(2);
 
             asked.proof = firstMachine;
-            scene.cluster.machines.stream()
-                    .filter(machine -> !List.of(id, lender.id, BEHIND).contains(machine.id))
-                    .forEach(scene::isolate);
+            isolateAllBut(scene, id, lender.id, BEHIND);
             restartInAnOutage(scene, asked);
 
             assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
@@ -290,6 +288,28 @@ class FloorsTest {
                 assertThat(versionFrom(scene, asked, TABLE, 0)).isEqualTo(1);
             }
         });
+    }
+
+    @Test
+    void tableThatANodeHasCalledAbsentDoesNotReturnAfterItsRestart() {
+        Scene.large(scene -> {
+            Machine asked = scene.cluster.machine("commit-1");
+            Machine lender = leaveALenderBehindToo(scene);
+            scene.drop();
+            scene.outside.sleep(1000);
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> versionFrom(scene, asked, TABLE, 0));
+
+            isolateAllBut(scene, asked.id, lender.id, BEHIND);
+            restartInAnOutage(scene, asked);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> versionFrom(scene, asked, TABLE, 0));
+        });
+    }
+
+    private static void isolateAllBut(Scene scene, String... ids) {
+        scene.cluster.machines.stream()
+                .filter(machine -> !List.of(ids).contains(machine.id))
+                .forEach(scene::isolate);
     }
 
     private static void restartInAnOutage(Scene scene, Machine asked) {
