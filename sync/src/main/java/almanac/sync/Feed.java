@@ -134,6 +134,7 @@ final class Feed {
             if (isLasting(e)) {
                 refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
             } else if (LOST_RACES.contains(e.code())
+                    && !e.code().equals("source_changed")
                     && new Note(table, address).condition().equals(note.condition())) {
                 // No other sync has won. A new try would hide that it takes a later base.
                 return ended(

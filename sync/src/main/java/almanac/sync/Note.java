@@ -34,9 +34,14 @@ final class Note {
         sighting = both.length == 2 ? both[1] : "";
     }
 
-    /** The {@code if_source} that holds until another process changes this note. */
+    /** The {@code if_source} that holds until a sync commits. */
     String condition() {
-        return "sync_note:" + text.split(" ", 2)[0];
+        return "sync_note:" + lastCommit();
+    }
+
+    /** The random word of its tag, or empty before the first. Only a commit changes it. */
+    private String lastCommit() {
+        return text.split(" ", 2)[0];
     }
 
     /** Of the last file that was sent, with the hint under which its bytes were last read. */
@@ -51,7 +56,7 @@ final class Note {
 
     void keep(Stamp nextSent, String nextSighting) {
         if (info != null && !(nextSent.equals(sent) && nextSighting.equals(sighting))) {
-            String next = nextSent.newTag(address) + BEFORE_SIGHTING + nextSighting;
+            String next = nextSent.tag(lastCommit(), address) + BEFORE_SIGHTING + nextSighting;
             table.noteSync(text, next);
             text = next;
             sent = nextSent;

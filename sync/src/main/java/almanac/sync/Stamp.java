@@ -22,7 +22,7 @@ record Stamp(String digest, String hint) {
 
     /** A hint holds only at its own address. A digest holds anywhere, as after a signed URL was renewed. */
     static Stamp in(String tag, String address) {
-        if (!tag.matches("[0-9a-f-]{36} %1$s (%1$s(:%1$s)?)? .*".formatted(DIGEST))) {
+        if (!tag.matches("\\S* %1$s (%1$s(:%1$s)?)? .*".formatted(DIGEST))) {
             return NONE;
         }
         String[] words = tag.split(" ", 4);
@@ -34,7 +34,11 @@ record Stamp(String digest, String hint) {
 
     /** Never the same twice, so that files A, B and A are three uploads. */
     String newTag(String address) {
-        return String.join(" ", UUID.randomUUID().toString(), address, digest, hint);
+        return tag(UUID.randomUUID().toString(), address);
+    }
+
+    String tag(String firstWord, String address) {
+        return String.join(" ", firstWord, address, digest, hint);
     }
 
     boolean hasBytesOf(Stamp other) {

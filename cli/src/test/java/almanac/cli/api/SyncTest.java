@@ -212,6 +212,24 @@ class SyncTest extends ApiContract {
     }
 
     @Test
+    void instanceThatOnlyNotesKnownBytesCostsAnotherNoBase() {
+        publish(A);
+        pass(url());
+        publish(B);
+        meanwhile.add(() -> {
+            http.post(table + "/merge", "sku,price\na,9\n").ok();
+            String note = http.get(table).ok().path("sync_note").asString();
+            publish(A);
+            validators = Map.of("ETag", "\"touched\"");
+            assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+            assertThat(http.get(table).ok().path("sync_note").asString()).isNotEqualTo(note);
+            publish(B);
+        });
+        assertThat(pass(url())).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @Test
     void slowInstanceMergesNoFileAgainThoughAPersonsTagHasComeBack() {
         String merges = ",'options':{'mode':'merge'}";
         replace("source=tool", A).ok();
