@@ -148,18 +148,21 @@ class PointerChangesTest {
         try (PointerGroup group = PointerGroup.steady(folder, Map.of());
                 ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             ClusterConfig withoutLeader = withLeaderAt(group, group.leader(), silent.getLocalPort());
-            try (RemotePointerStore cutOff = group.patientClient(withoutLeader)) {
-                long before = cutOff.barrier().join();
+            try (RemotePointerStore cutOff = new RemotePointerStore(withoutLeader, group.network)) {
+                await("a barrier passes", () -> cutOff.barrier().join() > 0);
+                group.checkInTime(() -> {
+                    long before = cutOff.barrier().join();
 
-                assertThat(cutOff.swap(List.of(PointerGroup.swap("key", 0, "saved")))
-                                .join())
-                        .singleElement()
-                        .isInstanceOf(PointerStore.SwapResult.Applied.class);
-                assertThat(cutOff.changesAfter(before).join().changes())
-                        .extracting(PointerStore.Change::key)
-                        .contains("key");
+                    assertThat(cutOff.swap(List.of(PointerGroup.swap("key" + before, 0, "saved")))
+                                    .join())
+                            .singleElement()
+                            .isInstanceOf(PointerStore.SwapResult.Applied.class);
+                    assertThat(cutOff.changesAfter(before).join().changes())
+                            .extracting(PointerStore.Change::key)
+                            .contains("key" + before);
+                    assertThat(group.read()).containsEntry("key" + before, "saved");
+                });
             }
-            assertThat(group.read()).containsEntry("key", "saved");
         }
     }
 

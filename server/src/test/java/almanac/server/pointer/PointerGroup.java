@@ -74,7 +74,7 @@ final class PointerGroup implements AutoCloseable {
         nodes.forEach(node -> PointerService.format(cluster, node));
         network = new PeerNetwork(cluster.secret());
         store = new RemotePointerStore(cluster, network);
-        patient = patientClient(cluster);
+        patient = new RemotePointerStore(cluster, network, null, PATIENCE_MILLIS);
     }
 
     static PointerGroup started(Path folder, int members, Map<String, String> settings) throws IOException {
@@ -106,8 +106,28 @@ final class PointerGroup implements AutoCloseable {
         return runs.stream().anyMatch(RaftRun::leads);
     }
 
-    RemotePointerStore patientClient(ClusterConfig known) {
-        return new RemotePointerStore(known, network, null, PATIENCE_MILLIS);
+    /**
+     * Runs a check whose calls have the product's own time limit. A failure stands, unless plain barriers beside it were slow too, and so
+     * the machine was.
+     */
+    void checkInTime(Runnable check) {
+        await("the machine is prompt enough for the check", () -> {
+            long slowestNanos = 0;
+            long lastNanos = System.nanoTime();
+            CompletableFuture<?> checked =
+                    CompletableFuture.runAsync(check, Thread.ofPlatform().daemon()::start);
+            do {
+                patient.barrier().join();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                slowestNanos = Math.max(slowestNanos, System.nanoTime() - lastNanos);
+                lastNanos = System.nanoTime();
+            } while (!checked.isDone());
+            if (checked.isCompletedExceptionally()
+                    && slowestNanos < TimeUnit.MILLISECONDS.toNanos(MemberCalls.ANSWER_MILLIS)) {
+                throw new AssertionError("it failed on a prompt machine", checked.exceptionNow());
+            }
+            return !checked.isCompletedExceptionally();
+        });
     }
 
     /** Null unless it runs Ratis. */

@@ -247,13 +247,16 @@ class PointerStallTest {
             try {
                 // Each reader starts at a follower of its own choice.
                 for (int reader = 0; reader < 10; reader++) {
-                    try (RemotePointerStore store = group.patientClient(group.cluster)) {
-                        long before = store.barrier().join();
-                        group.put("key", "v" + reader);
-                        assertThat(store.changesAfter(before).join().changes())
-                                .extracting(Change::key)
-                                .contains("key");
-                    }
+                    String value = "v" + reader;
+                    group.checkInTime(() -> {
+                        try (RemotePointerStore store = new RemotePointerStore(group.cluster, group.network)) {
+                            long before = store.barrier().join();
+                            group.put("key", value);
+                            assertThat(store.changesAfter(before).join().changes())
+                                    .extracting(Change::key)
+                                    .contains("key");
+                        }
+                    });
                 }
             } finally {
                 thawed.complete(true);
