@@ -126,6 +126,17 @@ final class Catalog {
         return new Wire.Arrivals(seals, new Wire.Cursor(run, last), last, partial);
     }
 
+    /** It looks at every object. */
+    List<Stored.InLog> recordsIn(LogFile file) {
+        List<Stored.InLog> records = new ArrayList<>();
+        for (Entry entry : byName.values()) {
+            if (entry.stored instanceof Stored.InLog record && record.file().equals(file)) {
+                records.add(record);
+            }
+        }
+        return records;
+    }
+
     synchronized long lastArrival() {
         return lastArrival;
     }

@@ -342,6 +342,9 @@ final class LogFile {
                     }
                 }
                 own.force(false);
+            } catch (IOException e) {
+                isCondemned = true;
+                throw e;
             }
             due.forEach(_ -> unwiped.remove());
             unwiped.addAll(failures.keySet());

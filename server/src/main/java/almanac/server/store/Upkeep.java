@@ -99,7 +99,8 @@ final class Upkeep {
 
     private void moveSurvivors(LogFile file) throws IOException {
         List<CompletableFuture<Void>> moves = new ArrayList<>();
-        for (Stored.InLog record : file.scan()) {
+        // A scan misses the records whose headers lie in a sector that has gone bad.
+        for (Stored.InLog record : file.isCondemned() ? objects.catalog().recordsIn(file) : file.scan()) {
             String name = record.seal().name();
             if (objects.catalog().isCurrent(record)) {
                 Wire.Answer answer = reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));

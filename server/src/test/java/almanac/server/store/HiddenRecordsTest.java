@@ -104,6 +104,31 @@ class HiddenRecordsTest extends StoreScenario {
         assertContents();
     }
 
+    @Test
+    void logThatCannotBeWipedGoesThoughTheBadSectorHasALiveHeader() throws IOException {
+        start(2, Map.of("store_repair_millis", "2"));
+        fillALog(1, 0);
+        cluster.stop(1);
+        cluster.start(1, file -> {
+            logs.add(new FailingChannel(LogFile.FROM_DISK.open(file)));
+            return logs.getLast();
+        });
+        cluster.startAll();
+        Path log = Disk.durableFiles(cluster.folderOf(1).resolve(LocalObjects.SMALL))
+                .getFirst();
+        logs.getFirst().badSector = 0;
+        // The wiper opens the log anew, and a folder fails that.
+        Files.delete(log);
+        Files.createDirectory(log);
+
+        cluster.client().delete(List.of("shown")).join();
+        saved.remove("shown");
+
+        StoreCluster.await("the log is gone", () -> Files.notExists(log));
+        cluster.stop(0);
+        assertContents();
+    }
+
     private void hideTheOnlyReplica() throws IOException {
         start(3, Map.of());
         cluster.stop(0);
