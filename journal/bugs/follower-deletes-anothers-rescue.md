@@ -21,7 +21,7 @@ A rescue's name has a hash of its cluster's line. An unreadable one goes only if
 
 ## Cost
 
-Like any other unreadable backup, such a file stops the tidying until it is moved away, since nobody can tell which objects it needs. The follower says so.
+Like any other unreadable backup, such a file stops the tidying until it is moved away, since nobody can tell which objects it needs. The follower says so. The same goes for its own damaged rescue, if a build before this fix named it.
 
 ## Test
 

@@ -21,7 +21,7 @@ Every check of an admin token looks at it. A node without a map has its elders l
 
 ## Cost
 
-One more read of the mirror for each check of an admin token. Such a node takes no admin token until it gets the new file.
+One more read of the mirror for each check of an admin token. Such a node takes no admin token until it gets the new file. If it also starts in an outage and gets no map, it refuses tenants' lookups too.
 
 ## Test
 
