@@ -33,7 +33,6 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED cold-start-waits-for-a-dead-voter | within the promises (G3, invariant 8) | Read only |
 | RECORDED full-store-refuses-its-cure | within the promises (server/README.md: a purge needs room for what it keeps) | Read only |
 | RECORDED dropped-table-vouched | within the promises (server/README.md: an unmarked store must hold the map's tables) | Read only. It is a refusal in a cluster with no table |
-| RECORDED ratis-transport-and-reflection | not tried | Read RatisTimers only. No loaded upgrade was run |
 | RECORDED proof-beyond-its-model | fixed | Both lines now have tests, each seen to fail with its line deleted. The Spin model is unchanged |
 | RECORDED starved-pointer-nodes | open | Ran and traced. Its journal file |
 | RECORDED cleaner-lists-the-whole-store | open | No fix tried. Its journal file |
@@ -51,15 +50,10 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | LEADS rights: `as_edits` past `max_removed_percent` | fixed | edit-token-passes-its-limits.md. Only read |
 | LEADS rights: an edit token empties a table | fixed | The same. Only read |
 | LEADS rights: a tenant's totals | within the promises | They name no table. Only read |
-| LEADS rights: rights-4 at a committer or serving node | not tried | By reading, the committer's round is charged and bounded for widened entries |
 | LEADS rights: parts' records | fixed | Earlier, by `PartRecords`; records-and-copies-without-a-limit.md. Only read |
 | LEADS rights: 16 turns | fixed | edits-expire-late.md. Simulation |
-| LEADS rights: zstd memory of exports | not tried | The stream isn't charged, by reading, though each export's rows are. Whether that can end a node wasn't measured |
-| LEADS rights: `/v1/in-hand` isn't shed | not tried | True by reading; each call ends in 2 s. No flood was run |
 | LEADS upgrade: an accepted commit without an origin | fixed | replace-open-across-the-upgrade.md (`UploadLog.withOrigin`). Only read |
 | LEADS upgrade: a merge of 0.2.0 counts as a new file | within the promises | It was one in the release that saved it; the refusal is 409, and a restore works. Only read. The changelog could say so |
-| LEADS upgrade: first members after an interrupted change | not tried | The changelog asks to let changes end first |
-| LEADS upgrade: old row files on a small heap | not tried | |
 | LEADS record 3: a fold's trouble outlasts its cause | not real | It ends after the pause between tries. Simulation: `FoldsTest.troubleOfAFoldEndsOnceNoneIsDue` |
 | RECORDED commits-on-lost-files: a lost snapshot | fixed | commits-on-lost-files.md. Simulation |
 | RECORDED commits-on-lost-files: a bad block that nobody has met | within the promises | It takes the same block bad on every replica, which promise 1 (crashes) doesn't cover. Still real. Only read |
@@ -72,16 +66,12 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED retries-of-tenants | fixed | retries-of-tenants.md. Simulation. The other half is admins-retry-in-the-next-tenant † |
 | RECORDED retries-across-the-first-upgrade | within the promises | 0.1.0 stored no key; the changelog says to let uploads end first. Only read |
 | RECORDED upload-counts-allows-no-repeat | fixed | Earlier; the checker has no such excuse now. Only read |
-| ops-REPORT 3: old refusals get another refusal | not tried | Its part of 0.1.0 is the row above |
 | ops-REPORT 4: a merge of 0.2.0 that a replace overtook | within the promises | A base of 0.2.0 can't tell a replace from a restore, so it is refused. Only read |
-| core-REPORT 2: uploads wait at a builder that is cut off | not tried | |
 | core-REPORT 3: a purge's 409 for an abandoned attempt | fixed | purge-refused-for-a-dead-attempt.md; that case (added columns) only read |
 | core-REPORT 8: `RowHosts` may choose an unsound builder | fixed | patch-asks-an-unsound-builder.md. Simulation |
 | core-REPORT 9: an undo's advice | fixed | undo-advised-options-that-it-lacks.md. Simulation |
-| NOTICES 10:36: TwinsTest seed 7200156 | not real at real sizes; **still a rare flake of fresh seeds** | Run with a print. With the twin's `runFileBytes` of 400, a round splits its output by 100 bytes, and each empty partition takes 40. So each round grows the runs by 40% or more: one had 3 rows in 1,024 files. At 32 MB that can't start. Not mended; `Round.partitionBits` could be capped by the number of entries |
 | copies 1: a slice measured hot and copied cold | fixed | Earlier, with copies-2. Only read |
 | copies 2: `withoutMap` has no floor | fixed | forwarded-lookups-went-back.md. Run on real processes |
-| copies 3, suspects 2: two bases share cached rows | not tried | Read `CachedRows.fileOf` and `partsOf`, and saw no way to make such a pair. The purge of an earlier release's table was not run |
 | copies 4: a cursor overrides `version` | fixed | cursor-overrides-version.md. Simulation |
 | copies 5: `HEAD` of an expired export | not real | Only read: `history.at` runs before `wants` |
 | record 2, and "`unavailable` just after load began" | not tried | The likely cause was run and measured: first use of code and links (first-lookup-paid-for-connecting.md). The Java client's part is fixed. Those sightings had raw clients, and were not repeated; a node's first lookups still load code, 0.3 to 0.8 s on busy cores |
@@ -102,7 +92,6 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | cut-off-node-refuses | within the promises | R22, and docs/run/shards.md. Only read |
 | new-serving-node-gives-503 | not tried | It fits the first use of code under eightfold overload |
 | gaps-in-a-nodes-bounds | within the promises | Its first half: engine/README.md, "Such a node gets no further copy". Only read. The 503s of 120 files were not tried |
-| hedging-collapse | not tried | Read: a link that is silent for 200 ms with one late call fails all its calls (`CallingLink.check`), which may be the cause |
 | misses-counted-as-rows | fixed | By 4d7e65da; its file was out of date, and is corrected. Ran `batchThatIsForwardedFetchesLongColumnNamesOnce` |
 | fixes-without-a-test | not tried | No test was written for the three races |
 | stranded-nodes-test | open | As restart-in-an-outage. Read both cases: an answer there can't be told from a wrong one |
@@ -159,14 +148,8 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED zstd-bomb-bound, csv-layouts-test | fixed | Read. Both have their first bounds and inputs: see [changed-tests.md](changed-tests.md) |
 | A full backup target is never tidied | fixed | full-target-never-tidied.md. Run on real processes |
 | ops-REPORT 1, a follower exits | fixed | follower-exits-after-its-first-point.md |
-| ops-REPORT 2 and 5 to 7: a lost fork's steps, a long stop, no room for a recovery's note, two targets with one age, the old release's points | not tried | |
-| A bucket that refuses every put can't be tidied. A store node that is cut off from the pointer service counts for `safe_to_stop` | not tried | A tester read the first, and saw the second while writes went on |
 | RECORDED play-until-met, changed-with-the-product, unreviewed-test-changes, bug-scripts-unsure, expected-failures-turned-round | not tried | The last has its expected failures again, but nobody has checked that list for gaps |
 | RECORDED flaky-tests, two-seeds-under-purges | open | [Two of the fresh seeds](testing-after-the-preview.md#fresh-seeds) failed |
-| A small upload beside 4,500 long polls | not tried | |
-| `up` after a killed `recover` starts with the old secret and CA | not tried | A tester saw it once |
-| A follower deletes an unreadable rescue of another cluster or a later release. A `cluster restart` that ends two removals can enter the first again as a seed | not tried | A tester read both |
-| A cursor of the list of tables is taken with `dropped=true`. Pages reach 9.6 MiB. An `AUTH` without arguments keeps the token | not tried | A tester saw each, against the letter of R14 and R12 |
 | RECORDED wrong-answers-whose-text-was-lost | not real on today's code; the old cause stays unproved | Ran. Three overloaded runs on four cores, two with the freezes that once made replies go back: 0 wrong of 53.9M checked (4.8M unchecked in the first two, none in the third). journal/suspected-wrong-answers.md has this and all below |
 | RECORDED starved-replace-ended-wrong | not real on today's code; harness fixed | Ran. A starved replace of 10M rows and a kill of all nodes: 0 wrong of 18.7M. The harness had called refusals WRONG |
 | RECORDED ten-times-run-failed | not real (likely cause) | Ran. A run ended alike, since its backlog outlasted the benchmark's three minutes. The old reason can't be recovered |
@@ -179,3 +162,34 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | RECORDED restart-stalls-untraced | not tried | Neither 500,000 tables nor the lookups' stall was repeated |
 | RECORDED never-checked | partly tried; no bug found | Ran scaled-down parts of check-all (see the journal's table). stop_under_fault, backup_killed, backup_under_wrong_clock and kill_in_fold all met their aim and passed. Not tried: check-all whole, its parts faults, stores, s3 and s3-outages, lose_store, replace_pointer_under_faults, pointers_formatted, pointers_rolled_back, rolling restarts, the other five backup kinds, four stream kinds, Amazon's S3, 24 hours of history, the largest uploads, Docker, Grafana, compressed segments |
 | RECORDED ci-runs-other-jvm-options | not real as a bug; the gap in CI stays | Read: bin/test gives the quick options to most of cli and to bench. Ran the soak and the combined checker runs on ZGC and C2, with no finding. The narrow table for forwarded lookups was not tried |
+| LEADS rights: rights-4 at a committer or serving node | not real | Ran on heaps of 256 MB: 40 tables of 10,000 puts replaced at once by a row of 500 columns, then one of 600,000. Every node lived. Millions were not tried |
+| LEADS rights: zstd memory of exports | fixed | export-compressors-uncharged.md. Ran |
+| LEADS upgrade: old row files on a small heap | not real | Ran: six tables of 100 MB from 0.2.0, taken over by a serving node of 256 MB. The threads that repack are bounded by the heap. A nearly full disk was not tried |
+| core-REPORT 2: uploads wait at a builder that is cut off | not real | Ran twice, with a cut that was never mended. Uploads at that builder got 503 within 4 to 14 s, and their retries went to the other. All had ended after 10 s; on starved cores after 117 s |
+| copies 3, suspects 2: two bases share cached rows | not real | Only read. A base's keyed files are always written as a whole set, and each open set of row files has an id of its own |
+| TwinsTest seed 7200156 | fixed | empty-partitions-multiplied.md. Ran |
+| promisesHoldWhereFeedsMeet seed 7100216 | fixed | purge-repeated-its-rounds.md. Ran |
+| `up` after a killed `recover` | fixed | up-after-a-killed-recovery.md. Run |
+| A follower deletes an unreadable rescue | fixed | follower-deletes-anothers-rescue.md. Run |
+| A `cluster restart` that ends two removals | fixed | second-removal-brings-a-seed-back.md. Run |
+| A store node that is cut off from the pointer service counts for `safe_to_stop` | within the promises | O17. Run: with it cut off and another stopped, 20 edits, uploads and exports each succeeded over a minute, and the stopped one became ready again |
+| A bucket that refuses every put | open | full-bucket-is-never-tidied.md. Run |
+| ops-REPORT 2: a lost fork's steps | fixed | lost-fork-named-in-part.md. Run |
+| ops-REPORT 3: old refusals get another refusal | not real as a fault of the upgrade | Run: 0.2.0-preview's own retry gets the same 409, and a refusal by 0.3.0-preview stays 400 after the upgrade. Nothing was saved. 0.1.0's part, recoveries and cursors were not run again |
+| ops-REPORT 5: a long stop | fixed | long-stop-keeps-purged-rows.md. Run, with a point that was dated back |
+| ops-REPORT 6: no room for a recovery's note | fixed | no-room-for-a-recoverys-note.md. Run |
+| ops-REPORT 6: two targets with one age | within the promises | Run: one follower does hide another's stop. The metric is defined as the age of the latest backup. The manual now says how to check a second target |
+| ops-REPORT 7: the old release's points | fixed | follower-deletes-the-way-back.md. Run |
+| An `AUTH` without arguments keeps the token | fixed | malformed-auth-keeps-the-token.md. Run |
+| A cursor of the tables is taken with `dropped=true` | fixed | cursor-of-a-sibling-listing.md. Run |
+| Pages reach 9.6 MiB | fixed | pages-outgrow-their-size.md. Shown on real processes; the fix only in the simulation |
+| LEADS rights: `/v1/in-hand` isn't shed | not real | Run on three nodes, one frozen: beside 4,500 patient askers, and 1,000 that gave up after 0.2 s, another tenant's edits took up to 0.2 s, and all nodes lived |
+| A small upload beside 4,500 long polls | not real | Run: 16 of 16 were saved, the first in 2.4 s and the others within 0.7 s |
+| LEADS upgrade: first members after an interrupted change | within the promises | The changelog asks to let changes end first. Run from 0.2.0: after a killed `add`, all rows were there and the verdict was `ok`. After a killed `remove` whose node stayed stopped, the cluster stayed unready, and the status named that node and `--lost`. That cure, and two pointer nodes, were not run |
+| hedging-collapse | not real, as far as one run shows | Run: four shards on three full cores, from a cold start, gave 7.9 million rows and no 503. An unsplit table in the same overload gave 503 for 0.16% of lookups, with batches of up to 2.5 s. That is not traced |
+| RECORDED bug-scripts-unsure: reads-13, backup-1, grow-1, leads-2 | not real | Run: mended copies of all four are RIGHT |
+| Third ops-REPORT 1 and 2: a restart or a rotation of the secret skips a replaced node | not tried | Only read. Both commands now name that node. Nothing compares its settings once it is back |
+| Third ops-REPORT 4: the serving nodes' trash | fixed | The same class as small-file-stays-in-the-trash.md. Only read |
+| Third ops-REPORT 3, 5 and 6: `join` at such a node, a `Restarting` record that stays, unready nodes restarted unasked | not tried | |
+| RECORDED ratis-transport-and-reflection | not real | No fault showed. Read Appender, SyncedAppends and RatisTimers; a missing field fails every start of Ratis, and so the tests. Ran the pointer tests under stalls of up to 12 s, and the checker with six faults on real processes. Loaded upgrades from four builds were run by a tester, and held |
+| A name that never became a table is forgotten one history after its dry run, but a moved copy of those rows can stay for up to another. A purge then gets 404 | not tried | Only read, beside never-a-table-forgets-its-rows |
