@@ -86,3 +86,65 @@ The same model judged these, by reading. Tests that only gained cases are left o
 | `LearnerTest`, `Loaded`, `ShardedFileTest` | The first two lost new assertions together with the code that they tested. The third only shares its set-up with a new expected failure |
 | `ValueTextsTest` | The same texts, read one step sooner. `ParquetTest` still follows them into rows |
 | `ShelfFileTest`, `SplitShelfTest`, `RowMatcherTest`, `ProgressWatchTest`, `PacedSendingTest`, `LedgerTest`, `LogFailureTest`, `LogRecoveryTest`, `ReadErrorsTest`, `LayersTest`, `Installation` | The same assertions, through new signatures or set-up |
+
+## A second review
+
+A model that wrote none of these changes read them at b672c24b. No test was run for this page, so it doesn't say whether one fails without its fix.
+
+### Weaker
+
+| # | Test | Verdict, and how to restore it |
+|---|---|---|
+| 1 | `PointerGroup.checkInTime`, in `nodeThatCannotReachTheLeader…` and `readersGetEverySwapPast…` | Weaker: the 3 s are back, but after one slow barrier it repeats **any** failure. That includes an `AssertionError` such as "the feed lacks the swap", which no slowness excuses. Rethrow at once if `exceptionNow()` is an `AssertionError`. The control barrier also goes through the group under test, so a leader that the stalled follower slows down excuses itself. Time something outside the product, such as a sleep and a sync of a file |
+| 2 | `PointerStallTest.slowLeaderHandsOverUnlessAllAreSlow` | Weaker: while it waits for the hand-over, `electUnlessLed` holds an election itself. A leader that only steps down passes whenever the test picks the prompt member. Use `awaitRole(prompt, "leader")` again. Its wait for the census is right |
+| 3 | `PointerServiceTest.concurrentCalls…` and `callLargerThanALogEntry…` | Weaker: 500 calls at once, and a call of 17.5 MiB, had to end within the product's 3 s, and now have 90 s. They had not failed. Use `group.store` again. The checks of their results are the same |
+| 4 | `PointerRecoveryTest`, `EraGuardTest`, `resentEntry…`, `followerGivesTheFeed…` | Weaker in the same limit only, which isn't their subject. Use `group.store` again to restore it. The new waits are right: `EraGuardTest` still fails at once if a barrier passes, since `await` doesn't catch an `AssertionError` |
+| 5 | `Replaced.checkRepeat`, one of the model's allowances for feeds | Weaker than V3, and than its own comment: it lets **every** replace that overlaps a merge be no repeat, even the last file again. Excuse it only if the file as sent differs from the file at its base |
+| 6 | `HealingTest.withThreeVoters…` (6832fdff) | Slightly weaker: pointer-3's whole record may now differ. Compare it with the expected record |
+| 7 | `ChangingListTest.leaverThatAnswersProbesAndNothingElse…` (127516c7) | Slightly weaker: its successor stops the leaver, so this class no longer meets one that answers probes and has no bulk lane. Give `restartedNodeWaitsForOneThatIsAway…` that as a second case |
+| 8 | play-until-met | As strict about promises: any seed's failure fails the test. Weaker about coverage, as recorded: a case that the usual seeds miss passes if further seeds meet it twice or more. I would keep that, since the average rate is still demanded. `MOST_FURTHER = 0` restores it |
+
+### Other changes since 9d511a93
+
+| Test | Verdict |
+|---|---|
+| `PointerStallTest.memberResumesThoughItsJoin…` | Rightly changed, because the old form sent a join that the member had never asked for, which the pledge must refuse. It now needs a write and both keys. The follower throws and is stopped, so no disk hangs in it any more |
+| `leaderReplacesConnections…`, `followerThatCannotCallTheLeaderEither…` | As strict. The limits that they test don't follow the election's time, and no new leader can now rescue them |
+| `nodeWhoseFileLacksTheLeader…` | Stricter: the barrier must pass within the newcomer's term |
+| `coldStartWaitsForTheVoters…` | Rightly changed, because it read a role at one instant. Its other checks stay |
+| `ComebackTest.machineThatIsRolledBack…` | Rightly changed, because the returning member could hide the loss. It has the same assertion |
+| `ComebackTest.pledgeFromBeforeAJoinIsVoid` | Stricter, by a second case |
+| `PointerGroup.crash`, `stop`, `saveDisk`; `voterComesBackFromAPowerCut…` | Rightly changed, because a real crash leaves no receipt, and a copy across a rename is no state of a disk. The test of planned stops uses `stopAsPlanned` |
+| `Counter` | As strict. Each join adds exactly 1 to the run modulo `SERIES` |
+| `PointerDiskErrorTest` | As strict. The disk is full from the first write, where it was from a moment that varied |
+| `SyncedAppendsTest.candidateFollows…` | As strict |
+| `StoreDiskFaultTest.fullNodesThatLack…` | Rightly changed, because a refused put may lie on one node. It checks exact names in place of a count |
+| `StoreNodeFaultTest`, `LargeStoreTest`, `PurgedUploadsTest`, `ShardMovesTest`, `LogFailureTest.badSector…`, `FrozenFormatsTest.fileFromBeforeTenures…` | Stricter: more assertions or cases, or a lifted `@KnownBug` |
+| `FrozenFormatsTest.mergeJustAfterTheUpgrade…` | Rightly changed, because `history_uploads=0` makes its state certain, where it raced the cleaner |
+| `HiddenRecordsTest`, `LogFailureTest` (0e6367aa) | Rightly changed, because two new tests went with the fix that was undone. The expected failure for that bug stays |
+| `FeedsTest.finishAround`, `FloorsTest`, `RevocationsTest`, `LogRecoveryTest`, `FakeObjects`, `FakeProof`, `FailingChannel` | As strict: helpers, signatures, and switches that are off |
+| `WatermarkTest`, `BoundedUploadsTest`, `ExpiriesTest`, `PurgesTest`, `StrandedNodesTest`, `TrashTest` | As strict. They only gained tests |
+
+### Earlier changes
+
+| Test | Verdict |
+|---|---|
+| `ErasedBytesTest.runsGoThoughTheirLabelGrows…` | Rightly changed, because the 2 s fitted the cleaner's phase. It has the same assertions and the same 26 hours |
+| The benchmark's `row_not_found` (a) | Rightly changed, because a patch may be decided at any version after its sending. It is no looser than that |
+| The benchmark's unanswered edit (b) | Rightly changed, because that edit may have been saved. It explains one later version at most, and the run still fails. Versions that only a copy gave are now checked too |
+| `TableModelTest` (c) | As strict: 600 and 60 steps are remembered, as before |
+| edit-that-repeats-an-odd-file, rows-that-look-like-a-header | As strict again. Both are open, with expected failures that demand the promised rows |
+| report-like-a-list | As strict again, with the title of 30 rows and the refusals |
+| admins-retry-in-the-next-tenant | Rightly changed, because the deletion erases the first outcome. It is open, and `RerunTest` has an expected failure for a chosen key. That is through the command line, and not plain HTTP |
+| pipe-whose-writer-dies | Rightly changed, because a short pipe and a whole one have the same bytes. The test still demands that nothing commits, now for Java's streams too |
+| drop-during-read-errors | Rightly changed, because the store can't tell a passing error from a loss. The new test demands the history and the outcome after six kinds of write |
+| `HealingTest`, five voters | Rightly changed, because three now shrink on purpose, and that scene is back. See 6 |
+| `DormantCopiesTest` | Rightly changed, because the empty shelf only stood for a wake, which `dormantCount` now checks. A drop must still empty the shelf |
+| `RowMatcherTest`, `FoldsTest.changedRowsKeepTheirPlaces` | Rightly changed, because I found no promise of the file's order. The first still notices a lost or doubled row, and the second a fold that moves one |
+| `FoldsTest`, the dry run | As strict. Its refusal is only set-up |
+| `pointer_alone` | Rightly changed, because the log now names the voters. Every node must be ready and safe to stop, which a group of one isn't |
+| `ChangingStoresTest`, `StoreRemovalTest`, `PointerChangesTest`, `ChangingListTest`, and the deleted `LeaversTest` and `StoreChangeWatchTest` | Rightly changed, because members no longer change by restarts. They gained checks of replicas and of a backup. `FullStoreRemovalTest` has the full leaver. See 7. I didn't read the other tests that 127516c7 changed |
+| The model's other allowances for feeds | Rightly changed, because a replace or a purge may drop a cleared key's entry, and the API leaves some counts open. They loosen counts only, and rows stay exact |
+| `FullStoreTest` | Rightly changed, because the real store compresses the zeros that it no longer counts. It is stricter about the erasure and other tables. It doesn't measure a real disk |
+| `FrozenFormatsTest` | Rightly changed, because `line`, `kept_versions`, `undoable` and `bytes` may vary only after a recovery, which keeps no history. Copies with unpacked rows are made anew on purpose |
+| `DamagedTablesTest` | Rightly changed, because giving up history now needs the option. Both the refusal and the cases that need no option are tested |

@@ -43,3 +43,15 @@ I first guessed that the cleaner had made room, or that a put had been in flight
 since nodes [keep proof](proof.md), that one was rightly ready, because its peers had been silent for a second. The test now reboots it, and passed under that load.
 
 Four classes at once on four cores are a cheap way to find such tests.
+
+## Idle clusters fill the machine
+
+With 4,000 tests CI took 17 to 20 minutes here, and 26 on a slower host. There it failed twice, each time in tests that had passed here. I am a model, and sampled every process of one run.
+
+Of about 36,000 seconds of processor time, the 770 nodes took 21,500, the tests' own JVMs 3,500, and the commands 2,400. On a crowded host an idle node takes a sixth of a core, mostly for its probes of the others, and 96c6bcdd's takes as much.
+So a default cluster costs two cores for as long as its test lasts, and more tests at once make each of them longer.
+
+I first blamed the scheduler, since all of a step's processes shared one node's share. With six times that share and fewer tests at once, the engine's step fell from 854 to 486 s, and the server's from 387 to 264.
+But the machine was still 65 to 92% busy, and the whole took 24 minutes. I kept it, since the tests with real deadlines now wait less. That misses the aim of 20 minutes.
+
+Not tried: smaller clusters for the tests of commands, and one archive of classes for all their JVMs.

@@ -46,13 +46,27 @@ The testers judged the changed tests to be as strict, with these exceptions:
 - A new test of heavy lookups had its limit raised from 2.1 to 2.55 s. It is back at 2.1, and passes.
 - The new copy of contracts-2 demands that no version was made, but a sync that hangs would pass it too.
 
+## The third testing
+
+Its finds have names that begin with `r3-`. The load was often over 200, so again no time proves anything.
+
+| Tester | Build | Found | Held |
+|---|---|---|---|
+| The core | 9d511a93 | 5: lost edits, three ways for a node to go back, and a lasting outage. Earlier fixes had brought two | About 300,000 recorded requests had no other loss or wrong row. Of the promises, 232 held in whole or in part, 11 broke, and **141 were not checked** |
+| Clients, connectors and the page | 9d511a93 | 6, four of them losses | 70,143 values through three releases' Java libraries, and 112,944 through Jedis and Lettuce. Uploads through nginx and HAProxy |
+| The operator's tools | 9d511a93 | 5: a loss from an earlier fix, two leaks to an old admin token, purged rows that stayed, and a short outage | A whole `cluster restart` under load, and upgrades on S3 from all four releases |
+| Fixes of sync and the page | 3a3ff691 and later | 3, one of them a new loss | 75 kills of sync, and 47 random undos on the page |
+| Fixes of the store and the pointer service | 3a3ff691 and later | 3, two of them new. One lost rows, and its cause was undone | 371 purges under faults, and 20 joins beside a lost voter |
+| Fixes of lookups, tokens and backups | fda70b10 | 1, new | The scripts of eight finds |
+
+After the fix of r3-core-5, its recorder ran again on fe727748, on seven cores: 35,532 requests and 37 faults had no lost write or wrong row. Two lookups failed in its first seconds, before any fault, which is not traced.
+
+The README's steps and the demo passed on 098d9952, from a fresh clone with an empty Maven repository.
+
+A model that wrote none of them [judged the changed tests](changed-tests.md#a-second-review). Another judged the changes of `RetentionTest` and `UpkeepTest` right.
+
 ## Fresh seeds
 
-Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer, and neither is fixed.
-
-| Test and seed | What happens |
-|---|---|
-| `TwinsTest`, 7200156 | It runs into the limit on events. As far as its trace was read, it goes on, but each listing of held edits takes 10 s. Run files of 400 bytes multiply empty partitions, which real sizes can't |
-| `promisesHoldWhereFeedsMeet`, 7100216 | Three uploads have no answer after 60 s. Meanwhile two purges each write over 8,000 files in `Purged.advance`, round after round. Whether the uploads wait for those purges' share of the builder was not shown |
+Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer: [`TwinsTest`'s 7200156](bugs/empty-partitions-multiplied.md), and [`promisesHoldWhereFeedsMeet`'s 7100216](bugs/purge-repeated-its-rounds.md). Both causes are fixed.
 
 [The leads](leads.md) have a page of their own.

@@ -285,6 +285,8 @@ class LookupsTest extends FakeCluster {
         await(() -> answeringCopy(PRICES).id.equals("a"));
         copies.get(0).kill();
         copies.get(1).stale = true;
+        // The link to c may open first, before b could say that it is stale.
+        await(() -> answeringCopy(PRICES).id.equals("b"));
         await(() -> answeringCopy(PRICES).id.equals("c"));
         assertThat(lookups.get(PRICES, "k").stale()).isFalse();
     }
