@@ -122,9 +122,9 @@ class HealingTest {
             assertThat(fleet.voters).isEqualTo(pointers(1, 2));
             assertThat(after.stores()).isEqualTo(before.stores());
             assertThat(after.nodes())
-                    .hasSameSizeAs(before.nodes())
-                    .allMatch(node ->
-                            node.id().equals("pointer-3") || before.nodes().contains(node));
+                    .isEqualTo(before.nodes().stream()
+                            .map(node -> node.id().equals("pointer-3") ? node.in(Membership.State.REPLACED) : node)
+                            .toList());
         });
     }
 
