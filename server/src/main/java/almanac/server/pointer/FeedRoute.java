@@ -52,7 +52,7 @@ final class FeedRoute {
     /** An answer marked complete holds no changes: see {@link Feed#changesAfter}. */
     Future<Changes> changesAfter(long revision, String shareQuery) {
         String uri = Wire.CHANGES + "?after=" + revision + shareQuery;
-        long deadlineNanos = route.deadlineFromNow();
+        long deadlineNanos = LeaderRoute.deadlineFromNow();
         Supplier<Future<Changes>> fromLeader =
                 () -> route.call(uri, MemberCalls.EMPTY, deadlineNanos).map(FeedRoute::read);
         Report leader = route.leaderHeardWithin(LEADER_HEARD_NANOS);

@@ -60,7 +60,6 @@ final class LeaderRoute {
 
     private final Contacts members;
     private final MemberCalls calls;
-    private final long giveUpMillis;
     private final Set<Call> open = new LinkedHashSet<>();
     private final Map<Path, Long> askedAtNanos = new HashMap<>();
     /** The members that last answered as followers of some leader. */
@@ -77,16 +76,14 @@ final class LeaderRoute {
     private long usualAnswerNanos;
     private int ticksUntilSearch;
 
-    LeaderRoute(Contacts members, MemberCalls calls, long giveUpMillis) {
-        this.giveUpMillis = giveUpMillis;
+    LeaderRoute(Contacts members, MemberCalls calls) {
         this.members = members;
         this.calls = calls;
         calls.context().runOnContext(_ -> calls.context().owner().setPeriodic(TICK_MILLIS, _ -> tick()));
     }
 
-    /** Any thread. */
-    long deadlineFromNow() {
-        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(giveUpMillis);
+    static long deadlineFromNow() {
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GIVE_UP_MILLIS);
     }
 
     /** Fails with {@code UNAVAILABLE} at the deadline. */
@@ -110,7 +107,7 @@ final class LeaderRoute {
         }
         call.sentTo = target;
         call.sentNanos = System.nanoTime();
-        post(target.path(), call.uri, call.body, giveUpMillis).onComplete(result -> {
+        post(target.path(), call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
             if (result.succeeded()) {
                 heardNanos = System.nanoTime();
                 eagerUntilNanos = heardNanos + EAGER_NANOS;

@@ -30,7 +30,6 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
             task -> Thread.ofPlatform().name("pointer-resync").daemon().start(task);
 
     private final MemberCalls calls;
-    private final LeaderRoute route;
     private final FeedRoute feed;
     private final String shareQuery;
     private final EntryQueue entries;
@@ -45,15 +44,11 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
 
     /** Its feed gives the {@linkplain almanac.engine.catalog.Shares share} of {@code holder}, if there is one. */
     public RemotePointerStore(ClusterConfig cluster, PeerNetwork network, @Nullable String holder) {
-        this(cluster, network, holder, LeaderRoute.GIVE_UP_MILLIS);
-    }
-
-    RemotePointerStore(ClusterConfig cluster, PeerNetwork network, @Nullable String holder, long giveUpMillis) {
         this.shareQuery = holder == null ? "" : "&holder=" + URLEncoder.encode(holder, StandardCharsets.UTF_8);
 
         this.calls = new MemberCalls(network);
         this.contacts = new Contacts(cluster, calls);
-        this.route = new LeaderRoute(contacts, calls, giveUpMillis);
+        LeaderRoute route = new LeaderRoute(contacts, calls);
         this.feed = new FeedRoute(contacts::given, calls, route);
         this.entries = new EntryQueue(route, feed::noteCommitted);
     }
@@ -136,7 +131,8 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     }
 
     private CompletableFuture<Outcome> commit(byte[] swaps, int count) {
-        EntryQueue.Call call = new EntryQueue.Call(swaps, count, route.deadlineFromNow(), new CompletableFuture<>());
+        EntryQueue.Call call =
+                new EntryQueue.Call(swaps, count, LeaderRoute.deadlineFromNow(), new CompletableFuture<>());
         onLoop(call.outcome(), () -> entries.add(call));
         return call.outcome();
     }

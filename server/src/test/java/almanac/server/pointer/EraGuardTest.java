@@ -63,7 +63,7 @@ class EraGuardTest {
                             .actual()
                             .getMessage()
                             .contains("check its map"));
-            assertThat(group.patient.changesAfter(now.revision()).join().complete())
+            assertThat(group.store.changesAfter(now.revision()).join().complete())
                     .isTrue();
             group.network.speakFor(() -> null);
 
@@ -78,6 +78,6 @@ class EraGuardTest {
     }
 
     private static Point pointOf(PointerGroup group) {
-        return Point.of(group.patient.changesAfter(0).join());
+        return Point.of(group.store.changesAfter(0).join());
     }
 }

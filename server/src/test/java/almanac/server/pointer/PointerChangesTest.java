@@ -153,10 +153,12 @@ class PointerChangesTest {
                 group.checkInTime(() -> {
                     long before = cutOff.barrier().join();
 
-                    assertThat(cutOff.swap(List.of(PointerGroup.swap("key" + before, 0, "saved")))
-                                    .join())
-                            .singleElement()
-                            .isInstanceOf(PointerStore.SwapResult.Applied.class);
+                    List<SwapResult> results = cutOff.swap(List.of(PointerGroup.swap("key" + before, 0, "saved")))
+                            .join();
+                    if (results.getFirst() instanceof SwapResult.Unknown(String cause)) {
+                        throw new IllegalStateException("the swap gave up: " + cause);
+                    }
+                    assertThat(results).singleElement().isInstanceOf(PointerStore.SwapResult.Applied.class);
                     assertThat(cutOff.changesAfter(before).join().changes())
                             .extracting(PointerStore.Change::key)
                             .contains("key" + before);

@@ -13,6 +13,7 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.Update;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.Disk;
 import almanac.server.disk.ProofFolder;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.Witness;
@@ -56,10 +57,6 @@ final class PointerGroup implements AutoCloseable {
     volatile ClusterConfig cluster;
     final PeerNetwork network;
     final RemotePointerStore store;
-
-    /** For calls that must succeed at the first try, however slow the machine is. */
-    final RemotePointerStore patient;
-
     private final List<NodeConfig> everListed = new ArrayList<>();
     private final List<DatagramSocket> reservations = new ArrayList<>();
     private final Map<Integer, PointerService> running = new ConcurrentHashMap<>();
@@ -74,7 +71,6 @@ final class PointerGroup implements AutoCloseable {
         nodes.forEach(node -> PointerService.format(cluster, node));
         network = new PeerNetwork(cluster.secret());
         store = new RemotePointerStore(cluster, network);
-        patient = new RemotePointerStore(cluster, network, null, PATIENCE_MILLIS);
     }
 
     static PointerGroup started(Path folder, int members, Map<String, String> settings) throws IOException {
@@ -96,7 +92,7 @@ final class PointerGroup implements AutoCloseable {
     }
 
     /** Does for a {@link #steady} group what its timers would do much later. Returns whether it had a leader. */
-    boolean electUnlessLed() throws IOException, ReflectiveOperationException {
+    private boolean electUnlessLed() throws IOException, ReflectiveOperationException {
         List<RaftRun> runs = List.of(run(0), run(1), run(2));
         if (runs.stream().allMatch(run -> run.role().equals("follower"))) {
             RaftRun longest = Collections.max(
@@ -107,8 +103,8 @@ final class PointerGroup implements AutoCloseable {
     }
 
     /**
-     * Runs a check whose calls have the product's own time limit. A failure stands, unless plain barriers beside it were slow too, and so
-     * the machine was.
+     * Runs a check whose calls have the product's own time limit. A wrong answer always stands. A call that gave up does too, unless
+     * the machine was slow to sleep and to sync a file beside it.
      */
     void checkInTime(Runnable check) {
         await("the machine is prompt enough for the check", () -> {
@@ -117,11 +113,14 @@ final class PointerGroup implements AutoCloseable {
             CompletableFuture<?> checked =
                     CompletableFuture.runAsync(check, Thread.ofPlatform().daemon()::start);
             do {
-                patient.barrier().join();
+                Disk.sync(Files.write(cluster.folder().resolve("pace"), new byte[1]));
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
                 slowestNanos = Math.max(slowestNanos, System.nanoTime() - lastNanos);
                 lastNanos = System.nanoTime();
             } while (!checked.isDone());
+            if (checked.isCompletedExceptionally() && checked.exceptionNow() instanceof AssertionError wrong) {
+                throw wrong;
+            }
             if (checked.isCompletedExceptionally()
                     && slowestNanos < TimeUnit.MILLISECONDS.toNanos(MemberCalls.ANSWER_MILLIS)) {
                 throw new AssertionError("it failed on a prompt machine", checked.exceptionNow());
@@ -409,7 +408,6 @@ final class PointerGroup implements AutoCloseable {
     @Override
     public void close() {
         store.close();
-        patient.close();
         stopAll();
         reservations.forEach(DatagramSocket::close);
     }

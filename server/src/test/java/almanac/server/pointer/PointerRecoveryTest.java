@@ -72,14 +72,14 @@ class PointerRecoveryTest {
             await("it is unsafe to stop", () ->
                     !(boolean) group.service(1).status().get("safe_to_stop"));
             group.put("key", "kept");
-            long revision = group.patient.barrier().join();
+            long revision = group.store.barrier().join();
             group.stop(1);
 
             PointerService.force(group.cluster, group.node(1));
             group.start(1);
             group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
-            assertThat(group.patient.changesAfter(revision).join().complete()).isTrue();
+            assertThat(group.store.changesAfter(revision).join().complete()).isTrue();
             assertThat(group.files(1, "force")).isEmpty();
 
             group.put("later", "kept");
@@ -118,9 +118,9 @@ class PointerRecoveryTest {
             }
             group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "saved"));
-            long revision = group.patient.barrier().join();
+            long revision = group.store.barrier().join();
             assertThat(revision).isGreaterThan(90);
-            assertThat(group.patient
+            assertThat(group.store
                             .swap(List.of(PointerGroup.swap("key", 70, "new")))
                             .join())
                     .containsExactly(new Applied(revision + 1));

@@ -50,14 +50,13 @@ class PointerServiceTest {
 
     @Test
     void concurrentCallsEachGetTheirOwnResults() {
-        long before = group.patient.barrier().join();
+        long before = group.store.barrier().join();
         List<CompletableFuture<List<SwapResult>>> calls = IntStream.range(0, 500)
-                .mapToObj(
-                        call -> group.patient.swap(List.of(swap("k" + call, 0, "first"), swap("k" + call, 0, "late"))))
+                .mapToObj(call -> group.store.swap(List.of(swap("k" + call, 0, "first"), swap("k" + call, 0, "late"))))
                 .toList();
         PointerGroup.Mirror mirror = group.new Mirror();
         calls.forEach(CompletableFuture::join);
-        long after = group.patient.barrier().join();
+        long after = group.store.barrier().join();
         PointerGroup.await("the mirror catches up", () -> mirror.catchUp(after));
 
         assertThat(mirror.revision).isEqualTo(before + 500);
@@ -65,24 +64,24 @@ class PointerServiceTest {
             long generation = mirror.entries.get("k" + call).generation();
             assertThat(calls.get(call).join()).containsExactly(new Applied(generation), new Conflict(generation));
         }
-        assertThat(group.patient.changesAfter(0).join().complete()).isTrue();
-        assertThat(group.patient.changesAfter(before + 499).join().changes()).hasSize(1);
-        assertThat(group.patient.changesAfter(before + 777).join().revision()).isEqualTo(before + 777);
+        assertThat(group.store.changesAfter(0).join().complete()).isTrue();
+        assertThat(group.store.changesAfter(before + 499).join().changes()).hasSize(1);
+        assertThat(group.store.changesAfter(before + 777).join().revision()).isEqualTo(before + 777);
     }
 
     @Test
     void callLargerThanALogEntryAppliesInOrder() {
-        long before = group.patient.barrier().join();
+        long before = group.store.barrier().join();
         String value = "x".repeat(256 << 10);
         List<Swap> swaps = IntStream.range(0, 70)
                 .mapToObj(last -> swap("large", last == 0 ? 0 : before + last, value))
                 .toList();
-        assertThat(group.patient.swap(swaps).join()).hasSize(70).endsWith(new Applied(before + 70));
+        assertThat(group.store.swap(swaps).join()).hasSize(70).endsWith(new Applied(before + 70));
     }
 
     @Test
     void resentEntryAppliesOnceAndMalformedEntryIsRefused() {
-        long before = group.patient.barrier().join();
+        long before = group.store.barrier().join();
         String uri = Wire.ENTRY + "?client=" + new UUID(1, 2) + "&call=";
         byte[] entry = Wire.entry(List.of(Wire.swaps(List.of(swap("key", 0, "value")))));
         try (MemberCalls calls = new MemberCalls(group.network)) {

@@ -48,9 +48,7 @@ class PointerStallTest {
             int prompt = (leader + 2) % 3;
             group.service((leader + 1) % 3).setSlow(true);
             group.service(leader).setSlow(true);
-            await(
-                    "the prompt one leads",
-                    () -> group.electUnlessLed() && group.service(prompt).leads());
+            group.awaitRole(prompt, "leader");
             await(
                     "it knows that the others are slow",
                     () -> ((Census) field(field(group.service(prompt), "member"), "census"))
@@ -270,7 +268,7 @@ class PointerStallTest {
                 MemberCalls calls = new MemberCalls(group.network)) {
             int follower = (group.leader() + 1) % 3;
             long groupId = group.run(follower).map().position().groupId();
-            long before = group.patient.barrier().join();
+            long before = group.store.barrier().join();
             group.put("key", "kept");
             String uri = Wire.CHANGES + "?after=" + before + "&least=0&group=";
             LongFunction<Changes> ask =
