@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None. It was shown on real processes of 0.2.0 and this build, and no archive has such a note.
+`PurgedNotesTest.editThatAnEarlierReleaseSavedAgainClashesWithTheOldValue` is expected to fail. Its note was written from that release's code, since no archive has one. The bug was also shown on real processes of 0.2.0 and this build.

@@ -119,7 +119,11 @@ export async function dropFile(fileName, content) {
     },
     { fileName, bytes: [...Buffer.from(content)] },
   );
-  await page.dispatchEvent("main", "dragenter", { dataTransfer });
+  // A view that is still loading takes no file.
+  await page.waitForFunction((dataTransfer) => {
+    dispatchEvent(new DragEvent("dragenter", { dataTransfer }));
+    return document.querySelector(".drop-cover") !== null;
+  }, dataTransfer);
   await page.dispatchEvent(".drop-cover", "drop", { dataTransfer });
 }
 

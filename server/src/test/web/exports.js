@@ -167,6 +167,7 @@ export function returnedExports() {
       Array.from({ length: 1100 }, (_, at) => `Web-${at},${cells}\n`).join("");
     await cluster.call("POST", `${table}/replace?match=ignore_case`, `host,team,tier\n${rows("core,gold")}`);
     await visit(`#/tenants/acme/${name}`, writeToken);
+    await page.getByRole("heading", { name, exact: true }).waitFor();
     const first = `host,team,tier\n${rows("edge,tin")}`;
     await dropChanged(first);
     await commit().click();

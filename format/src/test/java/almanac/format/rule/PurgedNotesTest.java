@@ -11,8 +11,10 @@ import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
 import almanac.format.rule.Terms.Earlier;
 import almanac.format.rule.Terms.OnClash;
+import almanac.reference.KnownBug;
 import java.util.List;
 import net.jqwik.api.Example;
+import org.junit.jupiter.api.Test;
 
 /** What a purge left in notes of format 1, which have no fingerprints. */
 class PurgedNotesTest {
@@ -43,6 +45,16 @@ class PurgedNotesTest {
         Value agreed = meet(PUT, FORMAT_1, null, "anonymous").notes().toValue();
 
         assertThat(meet(PUT, agreed, "anonymous", "erased").fate().after()).isEqualTo(PUT.over(null));
+    }
+
+    /** 0.2.0 wrote this note when an export met an edit that had been saved again after a file agreed with it. */
+    @Test
+    @KnownBug("old-note-misses-its-clash")
+    void editThatAnEarlierReleaseSavedAgainClashesWithTheOldValue() {
+        // The put is at version 3, and its cell was "x" before.
+        Value note = new Value(Layer.Kind.INSERTS, new byte[] {8, 3, 28, 0, 1, 'x'});
+
+        assertThat(meet(PUT, note, "anonymous", "x").hasClashed()).isTrue();
     }
 
     private static RebaseRule meet(Entry entry, Value notes, String old, String fresh) {
