@@ -29,7 +29,7 @@ The cleaner's second erasure still covers further faults: all nodes that saw the
 ## Cost
 
 One small record for each purged table stays in the map while a store node is away. Each other store node keeps about 90 bytes on its disk for each older object that it deletes meanwhile, and that file outlasts the member's removal.
-Each deletion is sent once more by each holder to each peer, in batches. A node that starts beside a frozen peer offers its objects 3 s later. Packs that were joined and deleted while a node was away no longer come back to mend their segment.
+Each deletion is sent once more by each holder to each peer, in batches. A node that starts beside a frozen peer offers its objects 3 s later. Packs that were joined and deleted while a node was away no longer come back to mend their segment. By the code, nor do deleted objects that an older map names after a forced start.
 
 ## Test
 

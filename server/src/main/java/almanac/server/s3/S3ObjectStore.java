@@ -86,17 +86,12 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
 
     S3ObjectStore(S3Settings settings, Troubles troubles) {
-        this(settings, troubles, Duration.ofSeconds(2));
-    }
-
-    /** A prompt request is sent again after that much silence, and its call is given up a second later. */
-    S3ObjectStore(S3Settings settings, Troubles troubles, Duration promptSilence) {
         this.troubles = troubles;
         bucket = settings.bucket();
         root = settings.prefix();
         mark = new BucketMark(this, settings);
         reach = new Reach(System::nanoTime, this::probe);
-        prompt = new Connections(settings, "s3-prompt", 128, promptSilence, promptSilence.plusSeconds(1));
+        prompt = new Connections(settings, "s3-prompt", 128, Duration.ofSeconds(2), Duration.ofSeconds(3));
         bulk = new Connections(settings, "s3-bulk", 32, Duration.ofSeconds(30), Duration.ofMinutes(15));
     }
 

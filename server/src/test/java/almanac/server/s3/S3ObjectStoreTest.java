@@ -77,8 +77,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                     () -> succeeds(() -> client.putObject(
                             put -> put.bucket("almanac").key("paged/Not-Ours.txt"), RequestBody.fromString("x"))));
         }
-        store = open(settings);
-        // A new server holds its first real put for many seconds.
+        store = new S3ObjectStore(settings, new Troubles(() -> 0));
+        // A new server holds its first real put for many seconds, longer than the prompt lane waits.
         store.put("first", new byte[1 << 20], ObjectStore.Lane.BULK).join();
     }
 
@@ -240,12 +240,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     private S3ObjectStore under(String prefix) {
         Map<String, String> settings = new HashMap<>(bucket);
         settings.put("s3_prefix", prefix);
-        return open(S3Settings.of(settings, KEYS));
-    }
-
-    /** How soon SeaweedFS answers is no part of the contract. */
-    private static S3ObjectStore open(S3Settings settings) {
-        return new S3ObjectStore(settings, new Troubles(() -> 0), Duration.ofSeconds(30));
+        return new S3ObjectStore(S3Settings.of(settings, KEYS), new Troubles(() -> 0));
     }
 
     private static boolean succeeds(Runnable call) {

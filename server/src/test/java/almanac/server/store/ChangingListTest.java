@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ChangingListTest {
@@ -136,16 +138,23 @@ class ChangingListTest {
         }
     }
 
-    @Test
-    void restartedNodeWaitsForOneThatIsAwayUntilThatIsGivenUp() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedNodeWaitsForOneThatIsAwayUntilThatIsGivenUp(boolean answersProbes) {
         try (StoreCluster cluster = new StoreCluster(folder, 4, Map.of()).startAll()) {
             cluster.stop(3);
+            if (answersProbes) {
+                cluster.startWithoutBulkLane(3);
+            }
             StoreEpoch epoch = cluster.changeTo(3, FOUR, "store-3");
             cluster.stop(0);
             cluster.start(0);
             StoreCluster.await(
                     "it waits for no other",
                     () -> cluster.node(0).status().get("waiting_for").equals(List.of("store-3")));
+            StoreCluster.await(
+                    "it is reported",
+                    () -> cluster.node(0).status().get("cut_off_from").equals(List.of("store-3")));
 
             assertThat(cluster.node(0).isReady()).isFalse();
             assertThat(cluster.client().repairLagMillis(epoch).join()).isEqualTo(Long.MAX_VALUE);

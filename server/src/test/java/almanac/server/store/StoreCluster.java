@@ -131,6 +131,15 @@ public final class StoreCluster implements AutoCloseable {
         await("the node is ready", running.get(node)::isReady);
     }
 
+    /** It answers probes, but its bulk lane is on a port that nobody calls. */
+    void startWithoutBulkLane(int node) {
+        NodeConfig own = nodes.get(node);
+        NodeConfig moved = new NodeConfig(
+                own.id(), own.roles(), own.url(), own.dir(), null, own.storePort(), freePort(), null, null);
+        running.put(node, StoreService.start(config, moved, NETWORK, troubles, () -> false));
+        await("the node is ready", running.get(node)::isReady);
+    }
+
     void stop(int node) {
         running.remove(node).close();
     }
