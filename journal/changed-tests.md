@@ -93,6 +93,8 @@ A model that wrote none of these changes read them at b672c24b. No test was run 
 
 ### Weaker
 
+Rows 1 to 4, 6 and 7 were restored after this review, and nobody has checked that. Rows 5 and 8 stand.
+
 | # | Test | Verdict, and how to restore it |
 |---|---|---|
 | 1 | `PointerGroup.checkInTime`, in `nodeThatCannotReachTheLeader…` and `readersGetEverySwapPast…` | Weaker: the 3 s are back, but after one slow barrier it repeats **any** failure. That includes an `AssertionError` such as "the feed lacks the swap", which no slowness excuses. Rethrow at once if `exceptionNow()` is an `AssertionError`. The control barrier also goes through the group under test, so a leader that the stalled follower slows down excuses itself. Time something outside the product, such as a sleep and a sync of a file |

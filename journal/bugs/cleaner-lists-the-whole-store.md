@@ -1,7 +1,7 @@
 # The cleaner held a listing of the whole store
 
 Names: invariant 9; listing-1; cleaner-lists-the-whole-store
-State: fixed for the listings. Some tens of bytes for each object remain, as told below
+State: open. The listings are fixed, but some tens of bytes for each object remain, as told below
 
 ## Who found it
 
