@@ -54,4 +54,6 @@ So a default cluster costs two cores for as long as its test lasts, and more tes
 I first blamed the scheduler, since all of a step's processes shared one node's share. With six times that share and fewer tests at once, the engine's step fell from 854 to 486 s, and the server's from 387 to 264.
 But the machine was still 65 to 92% busy, and the whole took 24 minutes. I kept it, since the tests with real deadlines now wait less. That misses the aim of 20 minutes.
 
+The browser tests together had 900 s, as a guard against hangs. They have grown to 690 s here, and nearly 900 on the slower host, so they now have 2,400. The limit of each wait is unchanged.
+
 Not tried: smaller clusters for the tests of commands, and one archive of classes for all their JVMs.

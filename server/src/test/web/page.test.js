@@ -18,7 +18,7 @@ import { transfers } from "./transfers.js";
 import { typing } from "./typing.js";
 
 // All share one node and one browser, which take longer to start than most tests.
-describe("the web page", { timeout: 900_000 }, () => {
+describe("the web page", { timeout: 2_400_000 }, () => {
   useBrowser();
   for (const tests of [
     everyday,
