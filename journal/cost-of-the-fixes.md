@@ -73,3 +73,8 @@ A model ran the same job in the same way, on a host that was not contended: no r
 | 930cc359 | 6.86, 7.22, 7.48 | None |
 
 The ranges overlap, so this shows neither a cost nor a gain.
+
+## On 4ed9ee48
+
+The same job took 11.59, 8.74 and 7.25 s, in turn with 10.49, 11.53 and 7.17 s on 96c6bcdd. No run had a wrong answer among its 32.8 million.
+The host was noisy during the first two pairs, which missed the guards of latency, so these runs neither show a cost nor rule one out.
