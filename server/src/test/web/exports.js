@@ -13,6 +13,7 @@ import {
   dropFile,
   dropWholeFile,
   HOSTS,
+  holdBack,
   name,
   openTable,
   page,
@@ -146,6 +147,23 @@ export function returnedExports() {
       assert.deepEqual(await storedRows(), rows);
     });
   }
+
+  it("offers no Cancel while it changes rows back, which nothing can stop", async () => {
+    await openTable();
+    await dropChanged(HOSTS.replace("gold", "typo"));
+    await commit().click();
+    await see("Saved the changes as version 2");
+    await dropChanged(HOSTS.replace("bronze", "tin"));
+    await see("Did you change 1 row back?");
+    const release = await holdBack(/\/edits$/, "POST");
+    await button("Yes, change them back now").click();
+    await see("Changing rows back");
+    const offers = await button("Cancel").count();
+    release();
+    await commit().waitFor();
+    assert.equal(offers, 0);
+    assert.equal((await storedRows())[0], "web-1,core,gold");
+  });
 
   for (const [access, changes, hasRule] of /** @type {const} */ ([
     ["edit", 1, true],

@@ -42,7 +42,7 @@ class FrozenFormatsTest {
     static final String TRANSCRIPT = "transcript.json";
 
     private static final Set<String> VARYING =
-            Set.of("stale", "message", "used", "progress", "limits", "last_upload_age_seconds");
+            Set.of("stale", "message", "used", "progress", "limits", "last_read", "last_upload_age_seconds");
     private static final Set<String> VARYING_AFTER_RECOVERY = Set.of(
             "stale",
             "message",
@@ -56,6 +56,7 @@ class FrozenFormatsTest {
             "oldest_version",
             "oldest_version_after_upload",
             "replaced_at",
+            "last_read",
             "last_upload_age_seconds");
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
 

@@ -64,6 +64,7 @@ class FrozenFormatsWriter {
     private static final String NOTED = ACME + "/tables/noted";
     private static final String PURGED = ACME + "/tables/purged";
     private static final String PORTS = ACME + "/tables/ports";
+    private static final String FED = ACME + "/tables/fed";
     private static final String NEW = ACME + "/tables/new";
     private static final int LARGE_ROWS = 3600;
     private static final int LARGE_BYTES = 10_000;
@@ -78,6 +79,7 @@ class FrozenFormatsWriter {
     private ClusterConfig config;
     private String openOnLarge;
     private String openOnNew;
+    private String wrongFile;
     private int writes;
 
     @Test
@@ -95,6 +97,7 @@ class FrozenFormatsWriter {
             writeWideTable();
             writeLargeTable();
             writeNotes();
+            writeMerges();
             // A restart puts all this in the pointer's snapshot, and leaves the packs to be folded.
             cluster.down();
             cluster.up();
@@ -219,6 +222,20 @@ class FrozenFormatsWriter {
         write("PATCH", PORTS + "/rows/tcp,443", "{'name':'tls'}");
     }
 
+    /** An added column, and merges that end an edit only because a wrong file agreed with it. Its undo must replay them. */
+    private void writeMerges() throws Exception {
+        send("POST", FED + "/replace", "k,v\nedited,1\nplain,1\n");
+        write("POST", FED + "/columns", "{'add':['note']}");
+        send("PATCH", FED, "{'settle_hours':0}");
+        write("PATCH", FED + "/rows/edited", "{'v':'2'}");
+        wrongFile = FED + "/uploads/"
+                + send("POST", FED + "/replace", "k,v,note\nedited,2,\nplain,9,\n")
+                        .required("upload")
+                        .asString();
+        write("POST", FED + "/merge", "k,v,note\nedited,3,\n");
+        write("POST", FED + "/merge", "k,v,note\nedited,4,merged\n");
+    }
+
     /** The purge expires the outcomes' history, so these writes are not sent again. */
     private void writePurgedTable() throws Exception {
         String file = "k,v\nerased,secret\npatched,1\nplain,1\n";
@@ -269,7 +286,7 @@ class FrozenFormatsWriter {
         }
         lasting.add(exchange("GET", DROPPED, "", "", "", 404));
         past.add(read(DROPPED + "/export?version=2"));
-        for (String table : List.of(NOTED, PURGED, PORTS)) {
+        for (String table : List.of(NOTED, PURGED, PORTS, FED)) {
             lasting.addAll(List.of(read(table + "/export"), read(table + "/edits")));
         }
         lasting.addAll(List.of(read(LARGE), lookUpLarge()));
@@ -311,6 +328,9 @@ class FrozenFormatsWriter {
             onward.add(exchange("POST", NOTED + "/replace", "", "", file, 200).without("upload"));
         }
         onward.add(read(NOTED + "/edits"));
+        onward.add(exchange("POST", wrongFile + "/undo", "", "undo", "", 200).without("upload"));
+        onward.add(read(FED + "/export"));
+        assertThat(onward.getLast().reply().toString()).contains("edited,2,merged", "plain,1,");
         onward.add(exchange("POST", openOnNew + "/commit", "", "finish", "{'parts':1}", 200));
         onward.add(read(NEW + "/export"));
         onward.add(exchange("POST", openOnLarge + "/commit", "", "finish", "{'parts':1}", 200));
