@@ -271,6 +271,7 @@ final class Ledger {
         Replaced.Sizes sizes = new Replaced.Sizes(
                 (isAsSent ? sent : incoming).size().rows(), previous.size().rows(), merges);
         Replaced replaced = new Replaced(ask, table, incoming, sizes, base, way(ask, opening, incoming));
+        replaced.differsAsSent = !sent.file().equals(previous.widened(kept).file());
         replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         if (!options.allowEmpty()
                 && !opening.policy().allowsShrink()

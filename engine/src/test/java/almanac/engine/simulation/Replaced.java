@@ -38,6 +38,9 @@ final class Replaced {
     /** A purge at this version, which it outlasted, may have dropped the entries of cleared keys. */
     long purgedAt;
 
+    /** Whether the file, before any merges were put into it, is not the one at its base. */
+    boolean differsAsSent;
+
     private final Incoming terms;
     private final Sizes sizes;
     private final Map<String, String> renames;
@@ -71,7 +74,7 @@ final class Replaced {
                 && before.file().equals(incoming.file())
                 && before.erased().isEmpty()
                 && !meeting.endsAnEdit();
-        assertThat(isOne == repeats || (repeats && sizes.merges() > 0))
+        assertThat(isOne == repeats || (repeats && sizes.merges() > 0 && differsAsSent))
                 .as("%s as a repeat, of %s", isOne, this)
                 .isTrue();
         isRepeat = isOne;
