@@ -42,4 +42,6 @@ The simulation's stories with a small cache have windows of 64 objects. With 8, 
 
 `cleanerHoldsFewSegmentsAtOnce` failed until the segments had windows.
 
+`builderHoldsNoMoreOwnersWhenTheStoreHasFourTimesAsMany` is an expected failure. It counts the owners in the sweeps that a builder mirrors.
+
 On a cluster with windows of 256 objects, 350 of 700 tables were dropped, and the other 350 then exported whole.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.clean.Sweep;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.Role;
@@ -15,6 +16,7 @@ import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -76,6 +78,28 @@ class LargeStoreTest {
 
             assertThat(deleted).isNotEmpty().allMatch(objects -> objects <= 256);
         });
+    }
+
+    /** Every owner that waits for the history to pass is listed in a sweep, and a builder mirrors all of those. */
+    @Test
+    @KnownBug("cleaner-lists-the-whole-store")
+    void builderHoldsNoMoreOwnersWhenTheStoreHasFourTimesAsMany() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            int ofFew = ownersMirroredAfterLeaving(scene, OWNERS);
+
+            assertThat(ownersMirroredAfterLeaving(scene, 4 * OWNERS))
+                    .as("the owners in a builder's heap")
+                    .isLessThanOrEqualTo(2 * ofFew);
+        });
+    }
+
+    private static int ownersMirroredAfterLeaving(Scene scene, int owners) {
+        leave(scene, Address.Kind.RUN, owners);
+        scene.outside.sleep((2 + owners / 128) * scene.cluster.settings.cleaningMillis());
+        return scene.call(engine -> engine.node().catalog().list(Sweep.FAMILY, "").stream()
+                .mapToInt(sweep -> sweep.get().owners().size())
+                .sum());
     }
 
     @Test

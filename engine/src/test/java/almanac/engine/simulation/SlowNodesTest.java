@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.cluster.Members;
 import almanac.engine.core.Role;
+import almanac.engine.protocol.Edit;
+import almanac.reference.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,34 @@ class SlowNodesTest {
 
             assertThat(committer.engine.node().members().isSlow(committer.id)).isTrue();
         });
+    }
+
+    /**
+     * It answers each ping just in time, and needs several of its short runs to find that it is slow. How many depends on when
+     * its timers fall, so the story is played with many beginnings.
+     */
+    @Test
+    @KnownBug("weaker-documents")
+    void committerThatMostlyStandsStillStallsNoEditForTwoSeconds() {
+        IntStream.range(0, 100)
+                .forEach(story -> Scene.small(scene -> {
+                    scene.auditor.stop();
+                    scene.replace("", file(1, "1"));
+                    scene.outside.sleep(SETTLED_MILLIS + 37L * story);
+                    Machine committer = scene.committer();
+                    List<CompletableFuture<Long>> waits = new ArrayList<>();
+                    for (int run = 0; run < 20; run++) {
+                        committer.life.pause(380);
+                        long sentMillis = scene.outside.monotonicMillis();
+                        waits.add(scene.start(scene.edit(Scene.TABLE, Edit.Op.PUT, "k0", "a=" + run))
+                                .thenApply(_ -> scene.outside.monotonicMillis() - sentMillis));
+                        scene.outside.sleep(382);
+                    }
+
+                    assertThat(waits.stream().map(scene.outside::await))
+                            .as("the edits' waits in simulated milliseconds")
+                            .allMatch(millis -> millis <= 2000);
+                }));
     }
 
     @Test
