@@ -27,10 +27,14 @@ A fifth model had the cleaner delete such an object after half an hour. That los
 
 A sixth model added `Mender`, for [a few bad blocks](r1-vback-3.md). It also had the cleaner make a missing list as it joins the packs, if they leave no gap.
 
+A seventh model let `Mender` work without a list, for objects of which no block at all can be read. The pack of a few small edits is one block, so any damage makes it such an object. It is deleted, which takes no readable byte and leaves no purged one.
+The conditions are those for bad blocks: half an hour has passed, and no present or kept version names the claim. Two more stand in for the list, whose reading showed that the store still worked.
+The oldest other segment must be readable throughout, and all claims without a list share one limit of 256 KiB.
+
 ## What is open
 
-The object stays with its purged bytes, and the erasure stays pending, in three cases. A present or kept version needs the unreadable bytes, or over 256 KiB are unreadable, or the claim has no list.
-Without a list every later erasure stays pending too. The claim is then an earlier release's, the store was full, or its committer stopped and one of its packs was missing or damaged before they were joined.
+The object stays with its purged bytes, and the erasure stays pending, in three cases. A present or kept version needs the unreadable bytes, or over 256 KiB are unreadable, or it is partly readable and its claim has no list.
+For as long as an object without a list stays, every later erasure stays pending too. The claim is then an earlier release's, the store was full, or its committer stopped and one of its packs was missing or damaged before they were joined.
 To delete the object sooner would end the only hope for saved rows. Two cures were thought through and not built. Store nodes could zero ranges of a replica that they hold for corrupt.
 And each pack could have its list put beside it before its swap, which doubles the puts of every round of edits.
 
@@ -45,10 +49,15 @@ And each pack could have its list put beside it before its swap, which doubles t
 ## Cost
 
 One more object for each claim, of about 15 bytes for each commit, and one more listing in the cleaner's round. A pack that is mended after its claim was joined stays an object of its own.
+Past versions that needed a deleted object stay unreadable, even if its errors would have passed after that half hour.
 
 ## Tests
 
 `TrueStatusTest.erasureEndsThoughAnotherTablesOnlyPackIsDamaged`, and in `ErasedBytesTest`, `soundPacksAreErasedBesideOneThatCannotBeRead` and `damagedSegmentHoldsUpOnlyItsOwnTablesAndGoesOnceAllOfThoseArePurged`. All fail without the fix.
 
 On a cluster with one store node, a byte of one tenant's segment was changed. Another tenant's erasure then ended in 114 s, and the first one's in 120 s after its deletion.
+
+`damagedPackWithoutAListGoesOnceNoPresentVersionNeedsIt` and `unreadablePackOfAStoppedCommitterGoesAndCostsNoReadableHistory` fail without the seventh model's change.
+`partlyReadablePackWithoutAListKeepsItsSoundBlocksAndTheErasurePending` and `historyWithoutListsOutlastsAnErasureBesideAFailingDisk` fail without its conditions.
+
 `historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore` guards other tables' history. The open cases are expected failures in `ErasedBytesTest` and `TrueStatusTest`.

@@ -21,4 +21,4 @@ The giving up of damaged objects is deleted. The cost is that `damaged-pack-hold
 
 ## Test
 
-None has damage at both ends. `ErasedBytesTest.damagedPackWithPurgedRowsGoesOnceNoPresentVersionNeedsIt` is now an expected failure, so a return of the deletion fails the build.
+None has damage at both ends. In `ErasedBytesTest`, `badBlockOfASegmentKeepsNoPurgedRowsAndCostsNoReadableHistory` and `partlyReadablePackWithoutAListKeepsItsSoundBlocksAndTheErasurePending` check that sound blocks stay.

@@ -130,7 +130,7 @@ final class Eraser {
      * @param most how many segments it may list at once
      * @param stuckPacks those whose shares can't be erased now
      * @param mayEnd whether an erasure has nothing left outside the segments and these packs
-     * @param onHeldUp is told, at the end of a pass, the claims that are known to keep an erasure from ending
+     * @param onHeldUp is told, at the end of a pass, the claims that keep an erasure from ending
      */
     void eraseShares(
             List<Versioned<Erasure>> erasures,

@@ -8,6 +8,8 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
 import almanac.engine.storage.ShareList;
+import almanac.engine.task.Tasks;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * Frees the erasures that a few bad blocks hold up. It saves all that can be read of a claim's packs and segments as the segment's
  * next form, and deletes them. The bad blocks become zeros. So it waits until no present version names the claim, and until
  * read errors have had time to pass. What it gives up is history that could not be read anyway.
+ *
+ * <p>Without the claim's {@link ShareList}, the sound bytes before a bad block have no known owner, and can be neither kept nor
+ * zeroed. Then it only deletes objects of which no block at all can be read.
  */
 final class Mender {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
@@ -33,8 +38,12 @@ final class Mender {
     /** More than this is likelier a failing disk, which may yet be read, than bad blocks. */
     private static final int MOST_LOST_BYTES = 256 << 10;
 
+    private static final int FORMS_PER_PAGE = 100;
+
     private final Node node;
     private final Map<Long, Long> damagedSinceMillis = new HashMap<>();
+    /** By claim. They share one limit, since a failing disk takes the lists along with the segments. */
+    private final Map<Long, Long> bytesLostWithoutAList = new HashMap<>();
 
     Mender(Node node) {
         this.node = node;
@@ -51,6 +60,7 @@ final class Mender {
      */
     void mend(Set<Long> claims, LongPredicate isUnnamed, PackShares.Choice purged) {
         damagedSinceMillis.keySet().retainAll(claims);
+        bytesLostWithoutAList.keySet().retainAll(claims);
         for (long claim : claims) {
             node.scheduler()
                     .troubles()
@@ -70,13 +80,17 @@ final class Mender {
                 .map(object -> Folder.position(object) + object.length())
                 .reduce(0L, Math::max));
         List<ShareList.Entry> shares = new Obstacles(node.scheduler(), node.store()).sharesOf(claim, 0, length);
-        if (shares.isEmpty()) {
+        if (shares.isEmpty() && !canReadOldestSegmentBesides(claim)) {
+            damagedSinceMillis.remove(claim);
             return;
         }
         node.workspace().run(Folder.OWNER, (long) Folder.COPIES * length, () -> {
             Reading reading = new Reading(length);
-            objects.forEach(object -> reading.add(object, 0, Math.toIntExact(object.length())));
-            if (reading.lostBytes == 0 || reading.lostBytes > MOST_LOST_BYTES) {
+            objects.forEach(reading::add);
+            bytesLostWithoutAList.put(claim, shares.isEmpty() ? reading.lostBytes : 0L);
+            if (reading.lostBytes == 0
+                    || reading.lostBytes > MOST_LOST_BYTES
+                    || (shares.isEmpty() && !mayGoWithoutAList(reading))) {
                 damagedSinceMillis.remove(claim);
                 return;
             }
@@ -87,34 +101,63 @@ final class Mender {
             String last = forms.isEmpty()
                     ? ObjectNames.segment(claim)
                     : forms.getLast().name();
-            String next = node.compute(() -> {
-                ShareList.restoreTrailers(reading.bytes, shares);
-                PackShares.erase(reading.bytes, purged);
-                return ObjectNames.nextForm(last, 0, reading.bytes);
-            });
-            node.await(node.store().putToFreeRoom(next, reading.bytes, ObjectStore.Relief.REWRITE));
-            if (Arrays.equals(reading.bytes, node.await(node.store().get(next, 0, length, ObjectStore.Lane.BULK)))) {
+            if (shares.isEmpty() || saveAfter(last, reading.bytes, shares, purged)) {
                 LOG.info(
                         "To end an erasure, {} unreadable bytes of history in {} are given up",
                         reading.lostBytes,
                         last);
-                Listings.delete(node, objects);
+                Listings.delete(node, shares.isEmpty() ? reading.whollyLost : objects);
                 damagedSinceMillis.remove(claim);
             }
         });
     }
 
+    /** Returns whether the segment's next form was read back as it was saved. */
+    private boolean saveAfter(String last, byte[] bytes, List<ShareList.Entry> shares, PackShares.Choice purged) {
+        String next = node.compute(() -> {
+            ShareList.restoreTrailers(bytes, shares);
+            PackShares.erase(bytes, purged);
+            return ObjectNames.nextForm(last, 0, bytes);
+        });
+        node.await(node.store().putToFreeRoom(next, bytes, ObjectStore.Relief.REWRITE));
+        return Arrays.equals(bytes, node.await(node.store().get(next, 0, bytes.length, ObjectStore.Lane.BULK)));
+    }
+
+    private boolean mayGoWithoutAList(Reading reading) {
+        return reading.whollyLost.stream().mapToLong(Listed::length).sum() == reading.lostBytes
+                && bytesLostWithoutAList.values().stream().reduce(0L, Long::sum) <= MOST_LOST_BYTES;
+    }
+
+    /** Where no list was read, this tells damage to one claim from errors of the whole store. True if there is no other segment. */
+    private boolean canReadOldestSegmentBesides(long claim) {
+        return node.await(node.store().list(ObjectNames.SEGMENTS, "", FORMS_PER_PAGE)).stream()
+                .filter(form -> ObjectNames.owner(form.name()) != claim)
+                .limit(1)
+                .allMatch(form -> Tasks.attempt(
+                        "read the oldest segment",
+                        () -> node.await(node.store().get(form.name(), 0, 1, ObjectStore.Lane.BULK))));
+    }
+
     /** A claim's bytes, each from whichever object gives it. */
     private final class Reading {
         final byte[] bytes;
+        final List<Listed> whollyLost = new ArrayList<>();
         int lostBytes;
 
         Reading(int length) {
             bytes = new byte[length];
         }
 
+        void add(Listed object) {
+            int lostBefore = lostBytes;
+            add(object, 0, Math.toIntExact(object.length()));
+            if (lostBytes - lostBefore == object.length()) {
+                whollyLost.add(object);
+            }
+        }
+
         /** A range that fails is read in halves, down to single blocks. */
-        void add(Listed object, int from, int to) {
+        private void add(Listed object, int from, int to) {
             if (lostBytes > MOST_LOST_BYTES) {
                 return;
             }

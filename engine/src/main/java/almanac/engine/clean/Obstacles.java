@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 record Obstacles(Scheduler scheduler, ObjectStore store) {
     /**
      * @param free the erasures that have no share in any of the objects
-     * @param claims those of the objects that are known to have a share of the other erasures
+     * @param claims those of the objects that may have a share of the other erasures
      */
     record Verdict(List<Versioned<Erasure>> free, Set<Long> claims) {}
 
@@ -41,6 +41,7 @@ record Obstacles(Scheduler scheduler, ObjectStore store) {
                     sharesOf(claim, Folder.position(object), Folder.position(object) + object.length());
             if (shares.isEmpty()) {
                 free.removeIf(isLater);
+                claims.add(claim);
                 continue;
             }
             Map<Long, Long> earliest = shares.stream()

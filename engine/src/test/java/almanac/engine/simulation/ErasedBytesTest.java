@@ -718,7 +718,6 @@ class ErasedBytesTest {
     }
 
     @Test
-    @KnownBug("damaged-pack-holds-up-erasures")
     void damagedPackWithoutAListGoesOnceNoPresentVersionNeedsIt() {
         assertDamagedPackGoesWithItsNeighbour(false);
     }
@@ -870,6 +869,95 @@ class ErasedBytesTest {
 
             assertThat(scene.cluster.objects.names(ObjectNames.SEGMENTS)).containsAll(segments);
         });
+    }
+
+    @Test
+    void unreadablePackOfAStoppedCommitterGoesAndCostsNoReadableHistory() {
+        Scene.small(scene -> {
+            List<FileRef> history = editsAround(scene, "secret");
+            String pack = packOf(history.get(1));
+            byte[] sound = scene.cluster.objects.saved(pack);
+            purgeAndCrashWithABadBlockIn(scene, pack);
+            List<FileRef> others = List.of(history.getFirst(), history.getLast());
+
+            scene.outside.sleep(2 * MINUTES);
+            assertThat(isDone(scene, TABLE)).isFalse();
+            assertThat(holding(scene, "secret")).as("the errors may pass").containsExactly(pack);
+            scene.outside.sleep(MINUTES);
+            awaitDone(scene);
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(readable(scene, others)).isEqualTo(others);
+
+            // A disk returns with a sound replica.
+            scene.cluster.objects.mend(pack);
+            scene.cluster.objects.overwrite(pack, sound);
+            scene.cluster.within(
+                    MINUTES, "it is erased too", () -> holding(scene, "secret").isEmpty());
+            assertThat(readable(scene, others)).isEqualTo(others);
+        });
+    }
+
+    @Test
+    void partlyReadablePackWithoutAListKeepsItsSoundBlocksAndTheErasurePending() {
+        Scene.small(scene -> {
+            String pack = packOf(editsAround(scene, "secret".repeat(4000)).get(1));
+            purgeAndCrashWithABadBlockIn(scene, pack);
+
+            scene.outside.sleep(5 * MINUTES);
+
+            assertThat(holding(scene, "secret")).containsExactly(pack);
+            assertThat(isDone(scene, TABLE)).isFalse();
+        });
+    }
+
+    /** Either all that the store has can't be read, or too much of it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyWithoutListsOutlastsAnErasureBesideAFailingDisk(boolean oldestIsSound) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            awaitSegment(scene);
+            for (int night = 0; night < 6; night++) {
+                scene.put("k", "a=" + night + "x".repeat(oldestIsSound ? 60_000 : 1));
+                scene.outside.sleep(MINUTES / 5);
+            }
+            scene.drop();
+            purge(scene, "purge");
+            List<String> segments = scene.cluster.objects.names(ObjectNames.SEGMENTS);
+            List<String> failing = segments.subList(oldestIsSound ? 1 : 0, segments.size());
+            failing.forEach(scene.cluster.objects::condemn);
+            scene.cluster.objects.names(ShareList.PREFIX).forEach(scene.cluster.objects::loseObject);
+            scene.outside.sleep(5 * MINUTES);
+
+            assertThat(scene.cluster.objects.names(ObjectNames.SEGMENTS)).containsAll(failing);
+        });
+    }
+
+    /** The snapshots of three edits under one claim: a neighbour's, the table's with that value, and the neighbour's again. */
+    private static List<FileRef> editsAround(Scene scene, String value) {
+        scene.auditor.stop();
+        scene.replace("", "id,a", "k,1");
+        TableName neighbour = neighbourIn(scene, claimOf(scene, TABLE));
+        List<FileRef> snapshots = new ArrayList<>();
+        for (TableName table : List.of(neighbour, TABLE, neighbour)) {
+            scene.send(scene.edit(table, Edit.Op.PUT, "k", "a=" + (table.equals(TABLE) ? value : snapshots.size())));
+            snapshots.add(
+                    scene.cluster.pointers.get(Pointer.FAMILY, table.toString()).snapshot());
+        }
+        return snapshots;
+    }
+
+    private static String packOf(FileRef file) {
+        Address.Packed at = (Address.Packed) file.address();
+        return ObjectNames.pack(at.claim(), at.pack());
+    }
+
+    private static void purgeAndCrashWithABadBlockIn(Scene scene, String pack) {
+        scene.drop();
+        purge(scene, "purge");
+        scene.cluster.objects.rotBlock(pack);
+        restartAll(scene);
     }
 
     /** Returns the neighbour, whose present version is in that segment. */
