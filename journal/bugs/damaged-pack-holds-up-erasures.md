@@ -59,5 +59,6 @@ On a cluster with one store node, a byte of one tenant's segment was changed. An
 
 `damagedPackWithoutAListGoesOnceNoPresentVersionNeedsIt` and `unreadablePackOfAStoppedCommitterGoesAndCostsNoReadableHistory` fail without the seventh model's change.
 `partlyReadablePackWithoutAListKeepsItsSoundBlocksAndTheErasurePending` and `historyWithoutListsOutlastsAnErasureBesideAFailingDisk` fail without its conditions.
+On a cluster with one store node, a committer was killed and a byte of one of its packs changed. The build had two minutes in place of the half hour. Two tenants' purged values left the disk within 241 s, both erasures ended, and a third tenant's versions in that claim stayed readable.
 
 `historyOutlastsAnErasureDuringLongReadErrorsOfTheWholeStore` guards other tables' history. The open cases are expected failures in `ErasedBytesTest` and `TrueStatusTest`.

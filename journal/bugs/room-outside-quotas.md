@@ -27,6 +27,12 @@ A tenant can therefore still hold several times its quota, and restores can make
 
 The trail of merges and rewritten files count toward no quota. Counting them refused uploads that the manual allows (`r1-vback-1`, `r1-vback-2`), and was undone. The rest, `dropped-pointers-fill-nodes` too, is fixed.
 
+A third model built a milder count: both as earlier files, free up to three times the quota. In the simulation, a tenant had two tables that filled two thirds of its quota. After 24 merges that changed every row of one but not its size, the other's nightly file got 507. It was not landed.
+
+Any bound by the quota has that fault. The manual lets a table take any number of merges that don't grow it, and keeps each of their versions for the history's length, so their bytes grow with their number. A fix must refuse some uploads, or end some history early. That is a change of the promises.
+
+The two tests show the same conflict. `trailOfMergesCountsUntilTheNextFile` wants one merge to count, and `mergesThatChangeNoSizeLeaveRoomForNightlyFiles` wants nine not to. Whoever changes the promises must replace one of them.
+
 ## Cost
 
 A base lists the size of each earlier file, in its format 5. Files that an earlier release replaced count as nothing until they expire. The limits on dropped tables and open parts are checked before a commit, so requests that run at once may pass them by a little.

@@ -1,7 +1,7 @@
 # On a slow machine, a large batch never ended
 
 Names: slow-batch-never-ended
-State: fixed
+State: open for an edit of one wide row. Batches are fixed
 
 ## Who found it
 
@@ -28,7 +28,12 @@ with a pack of its own, so that no other table waits. A large message has 2 s mo
 Beside nine loops on a crowded machine, all three tenants' batches now end in 84 s. Beside 24, where each thread had a hundredth of a core, all three were decided in four minutes, but no answer had come back when the script gave up.
 Nodes there miss their pings all the time, and count as down. A store node that is silent for 5 s also ends the second try.
 
-An edit of one row that reads a wide row still has only the prompt lane's time. To give it more would slow every failover down.
+Another model found that to be slowness, and no endless starting over. It ran seven nodes and eight busy loops on one core, twice, and went on asking. Three tenants' batches of 60 patches of rows of 1 MB were committed and answered after 147, 179 and 234 s.
+Batches of 1,000 were answered, with 413, within 150 s. In that run the pointer service had no leader for a minute, which is [a bug of its own](starved-pointer-nodes.md), and stops small edits too.
+
+## What is open
+
+An edit of one row that reads a wide row still has only the prompt lane's 3 s for that read. While the store is slower than that, each retry starts over and gets 503. To give it more time would slow every failover down. Only the simulation has shown this.
 
 ## Cost
 
@@ -37,4 +42,5 @@ A batch that has a faulty edit and is also too large may now be refused for its 
 
 ## Test
 
-`SlowWritesTest`. All its cases but the one about the order of faults fail without the fix.
+`SlowWritesTest`. Its first cases, but for the one about the order of faults, fail without the fix. `batchIsAnsweredThoughItsCommitterKeepsMissingItsPings` came later, as a guard.
+`patchOfOneRowThatIsTooWideForThePromptLaneOfASlowStoreIsCommitted` is an expected failure.

@@ -2,12 +2,14 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.protocol.Edit;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +119,34 @@ class SlowWritesTest {
             Ask ask = reads ? batch(scene, Edit.Op.PATCH, "y") : batch(scene, Edit.Op.PUT, WIDE + "y");
             assertThat(retried(scene, ask)).isEqualTo(2);
             scene.cluster.objects.mostPromptBytes = Integer.MAX_VALUE;
+        });
+    }
+
+    @Test
+    @KnownBug("slow-batch-never-ended")
+    void patchOfOneRowThatIsTooWideForThePromptLaneOfASlowStoreIsCommitted() {
+        Scene.small(scene -> {
+            prepare(scene);
+            scene.cluster.objects.mostPromptBytes = 100_000;
+
+            assertThatNoException().isThrownBy(() -> retried(scene, scene.edit(TABLE, Edit.Op.PATCH, "k0", "a=y")));
+        });
+    }
+
+    @Test
+    void batchIsAnsweredThoughItsCommitterKeepsMissingItsPings() {
+        Scene.small(scene -> {
+            Machine committer = prepare(scene);
+            committer.life.queuedMicros = 1_000_000;
+            CompletableFuture<Long> answer =
+                    scene.outside.spawn(() -> retried(scene, batch(scene, Edit.Op.PATCH, WIDE + "y")));
+
+            while (!answer.isDone()) {
+                committer.life.pause(1500);
+                scene.outside.sleep(1515);
+            }
+
+            assertThat(answer).isCompletedWithValue(2L);
         });
     }
 
