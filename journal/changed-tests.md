@@ -93,7 +93,7 @@ A model that wrote none of these changes read them at b672c24b. No test was run 
 
 ### Weaker
 
-Rows 1 to 4, 6 and 7 were restored after this review, and nobody has checked that. Rows 5 and 8 stand.
+Rows 1 to 7 were restored after this review: see [the check](#the-check-of-the-restorations). Row 8 stands.
 
 | # | Test | Verdict, and how to restore it |
 |---|---|---|
@@ -105,6 +105,21 @@ Rows 1 to 4, 6 and 7 were restored after this review, and nobody has checked tha
 | 6 | `HealingTest.withThreeVoters…` (6832fdff) | Slightly weaker: pointer-3's whole record may now differ. Compare it with the expected record |
 | 7 | `ChangingListTest.leaverThatAnswersProbesAndNothingElse…` (127516c7) | Slightly weaker: its successor stops the leaver, so this class no longer meets one that answers probes and has no bulk lane. Give `restartedNodeWaitsForOneThatIsAway…` that as a second case |
 | 8 | play-until-met | As strict about promises: any seed's failure fails the test. Weaker about coverage, as recorded: a case that the usual seeds miss passes if further seeds meet it twice or more. I would keep that, since the average rate is still demanded. `MOST_FURTHER = 0` restores it |
+
+### The check of the restorations
+
+A model that wrote none of the first six compared them with 96c6bcdd, and rows 6 and 7 also with the tests before the commits named. It read them, and ran none. It wrote the last two itself, and nobody has checked those.
+
+| # | Verdict |
+|---|---|
+| 1 | As strict about answers: an `AssertionError` fails at once, and each try has the product's 3 s. Not quite as strict about time: any other failure is tried again if a sleep and a file's sync beside it took 0.5 s. So a slow host can excuse a failure that doesn't repeat |
+| 2 | As strict or stricter. It awaits the prompt member's lead again, and holds no election once the group has started. The wait for the census only precedes the second half |
+| 3 | As strict. Both use `group.store`, and the product's limit can't be set any more. Only the test's mirror may ask again as it catches up, before the same checks |
+| 4 | As strict in the product's limit. Two checks of one instant are now waits: the list of absent members, and the words of `EraGuardTest`'s refusal, where a barrier that passes still fails at once. The raw call in `followerGivesTheFeed…` was not restored: it has 90 s in place of 10, and is repeated if unanswered. That limit was the test's own |
+| 6 | As strict. All records are compared in order, and pointer-3's differs by exactly its state |
+| 7 | As strict. The second case answers probes and has no bulk lane, and must be reported, waited for and given up |
+| 5 | `Replaced.checkRepeat` was the same at 96c6bcdd. It now excuses a missed repeat only if the file as sent differs from the one at its base. Seeds 0 to 43 of `promisesHoldWhereFeedsMeet` passed. They had 57 cases that are no longer excused, and 7 that still could be. The product called all 64 repeats |
+| New | `StrandedNodesTest.forwardsNothingWhileItTakesAnAdminTokenThatWasReplaced` demanded a refusal that was [a bug](bugs/old-admin-token-stops-forwarding.md). Its successor demands the rows, and that the old token has ended at that node by then |
 
 ### Other changes since 9d511a93
 

@@ -17,12 +17,12 @@ The rotation left the node out without a word. It notes the old token's end in t
 
 ## Fix
 
-Every check of an admin token looks at it. A node without a map has its elders look, and forwards nothing if it has such a token. The verdict names a node whose token is old, and both rotations name those that they leave out.
+Every check of an admin token looks at it. A node without a map has its elders look. The verdict names a node whose token is old, and both rotations name those that they leave out.
 
 ## Cost
 
-One more read of the mirror for each check of an admin token. Such a node takes no admin token until it gets the new file. If it also starts in an outage and gets no map, it refuses tenants' lookups too.
+One more read of the mirror for each check of an admin token. Such a node takes no admin token until it gets the new file. The fix brought old-admin-token-stops-forwarding.md.
 
 ## Test
 
-`RevocationsTest.nodeThatMissedARotationRefusesTheOldAdminToken` and `StrandedNodesTest.forwardsNothingWhileItTakesAnAdminTokenThatWasReplaced`, which failed without the fix, and `VerdictTest.nodeThatMissedARotationIsNamed`.
+`RevocationsTest.nodeThatMissedARotationRefusesTheOldAdminToken`, which failed without the fix, `StrandedNodesTest.learnsThatItsAdminTokenWasReplacedBeforeItForwardsAnything` and `VerdictTest.nodeThatMissedARotationIsNamed`.

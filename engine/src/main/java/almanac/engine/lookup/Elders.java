@@ -54,7 +54,8 @@ public final class Elders {
         }
     }
 
-    record Located(Whereabouts whereabouts, long tenantGeneration) {}
+    /** @param replacedAdmins those of the asker's admin credentials that a rotation has ended */
+    record Located(Whereabouts whereabouts, long tenantGeneration, List<String> replacedAdmins) {}
 
     /** The reply is a revision that covers all that was committed before the call. The asker's proof on any other machine is void by then. */
     @JsonTypeName("pass-barrier")
@@ -112,9 +113,7 @@ public final class Elders {
      * a moment sooner, and lookups would only hold up this node's loading. Ask again and again.
      */
     public boolean standIn() {
-        if (othersHadOneAtMillis == null
-                && !catalog.servesLookups()
-                && ask(new Locate(null, 0, tokens.adminCredentials()), wholeMaps("")) != null) {
+        if (othersHadOneAtMillis == null && !catalog.servesLookups() && askWhere(null, 0) != null) {
             othersHadOneAtMillis = node.nowMillis();
         }
         return othersHadOneAtMillis != null && lacksMapSince(othersHadOneAtMillis) && barrier() != null;
@@ -144,14 +143,24 @@ public final class Elders {
     /** Null if this node has a map, or no other can say. */
     @Nullable
     Located find(TableName table, long minVersion) {
-        Located located = isStranded()
-                ? ask(new Locate(table, minVersion, tokens.adminCredentials()), wholeMaps(table.toString()))
-                : null;
+        Located located = isStranded() ? askWhere(table, minVersion) : null;
         return located == null || !isStranded()
                 ? null
                 : new Located(
                         located.whereabouts(),
-                        tenantGenerations.getOrDefault(table.tenant(), located.tenantGeneration()));
+                        tenantGenerations.getOrDefault(table.tenant(), located.tenantGeneration()),
+                        located.replacedAdmins());
+    }
+
+    /** A read checks its token again once it has its rows, so none leave for an admin token that the reply calls replaced. */
+    private @Nullable Located askWhere(@Nullable TableName table, long minVersion) {
+        Located located = ask(
+                new Locate(table, minVersion, tokens.adminCredentials()),
+                wholeMaps(table == null ? "" : table.toString()));
+        if (located != null) {
+            revocations.hear(located.replacedAdmins());
+        }
+        return located;
     }
 
     /** Where another node's mirror was after a barrier since this process started, or 0 if the floors do without. Null until either holds. */
@@ -216,14 +225,13 @@ public final class Elders {
         if (!catalog.hasSynced() || !catalog.isWhole()) {
             throw ErrorCode.UNAVAILABLE.because("This node has no whole map.");
         }
-        if (asked.adminCredentials().stream().anyMatch(tokens::isReplaced)) {
-            throw ErrorCode.UNAVAILABLE.because("That node takes an admin token that was replaced.");
-        }
+        List<String> replaced =
+                asked.adminCredentials().stream().filter(tokens::isReplaced).toList();
         TableName table = asked.table();
         if (table == null) {
-            return new Located(Whereabouts.NOWHERE, 0);
+            return new Located(Whereabouts.NOWHERE, 0, replaced);
         }
         losses.refuse(table, asked.minVersion());
-        return new Located(node.directory().find(table), Tenant.generation(catalog, table.tenant()));
+        return new Located(node.directory().find(table), Tenant.generation(catalog, table.tenant()), replaced);
     }
 }

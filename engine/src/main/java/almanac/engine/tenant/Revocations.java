@@ -81,6 +81,11 @@ public final class Revocations {
         scheduler.await(compareWith(nodes()));
     }
 
+    /** Takes another node's word that these have ended. */
+    public void hear(List<String> ids) {
+        heard.addAll(ids);
+    }
+
     /** Any thread. Ask this before the mirror, to which an id moves from here. */
     boolean hasHeardOf(String id) {
         return heard.contains(id);

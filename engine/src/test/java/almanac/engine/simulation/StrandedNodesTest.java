@@ -449,13 +449,23 @@ class StrandedNodesTest {
     }
 
     @Test
-    void forwardsNothingWhileItTakesAnAdminTokenThatWasReplaced() {
+    void learnsThatItsAdminTokenWasReplacedBeforeItForwardsAnything() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
+            long version = scene.put("k0", "a=2");
+            Tokens.Issued issued = issue(scene);
             RevocationsTest.replaceTheAdminToken(scene);
             Machine stranded = restartWithoutTheMap(scene);
+            Tokens tokens = stranded.engine.tokens();
+            Grant admin = tokens.recognize("admin");
 
-            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, stranded, TABLE, 0));
+            assertThat(lookUp(scene, stranded, TABLE, 0).version()).isEqualTo(version);
+
+            // HTTP and RESP ask this once they have the rows.
+            assertThat(tokens.stillHolds(admin)).isFalse();
+            assertThat(tokens.stillHolds(authenticate(scene, stranded, issued.token())))
+                    .isTrue();
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> authenticate(scene, stranded, "admin"));
         });
     }
 
