@@ -9,6 +9,7 @@ import almanac.cli.terminal.Exit;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.engine.members.Requests;
+import almanac.engine.tenant.Token;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
@@ -101,6 +102,21 @@ class ServingChangesTest {
 
         assertThat(map.read().of(Draining.FAMILY)).isEmpty();
         Installation.await("it has a copy", () -> holders().contains("serve-3"));
+    }
+
+    @Test
+    void nodeThatMissedARotationGivesNoNewcomerItsAdminToken() throws Exception {
+        Token replaced = Token.ofReplacedAdmin(cluster.config().adminToken());
+        map.set(Token.FAMILY, replaced.grant().credential(), replaced);
+        String join = "join --roles serve --dir other --no-start --secret-file data/cluster.secret --url "
+                + cluster.config().node("serve-1").url();
+
+        assertThat(almanac.run(join).err()).contains("missed a rotation");
+        assertThat(almanac.home().resolve("other/admin.token")).doesNotExist();
+
+        cluster.config().adminTokenFile().set("f".repeat(64));
+        almanac.ok(join);
+        assertThat(almanac.home().resolve("other/admin.token")).content().startsWith("f".repeat(64));
     }
 
     @Test

@@ -45,7 +45,12 @@ public final class Joining {
             // It fails as the node's start would, without a certificate.
             var _ = PeerNetwork.of(file, node);
             if (isNew) {
-                file.adminTokenFile().set(welcome.adminToken());
+                String adminToken = welcome.adminToken();
+                if (adminToken == null) {
+                    throw new ClusterException(
+                            "that node missed a rotation of the admin token. Copy admin.token to it, or give another node's URL");
+                }
+                file.adminTokenFile().set(adminToken);
             }
             return MemberChanges.enter(file, node, calls).node(node.id());
         } catch (UnsafeNetworkException e) {

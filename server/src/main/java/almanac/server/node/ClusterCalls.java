@@ -9,6 +9,7 @@ import almanac.engine.core.Role;
 import almanac.engine.members.Reconciler;
 import almanac.engine.members.Requests;
 import almanac.engine.node.Node;
+import almanac.engine.tenant.Token;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
@@ -19,13 +20,21 @@ import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Calls to a running cluster about its members, for an operator's command that holds the cluster's secret. They block. */
 public final class ClusterCalls implements AutoCloseable {
     private static final long ANSWER_MILLIS = 5000;
 
-    /** All that a new machine needs, beside the secret and any certificates. */
-    public record Welcome(Membership members, Map<String, String> settings, String adminToken) {}
+    /**
+     * All that a new machine needs, beside the secret and any certificates.
+     *
+     * @param adminToken null if the node that answered has only one that a rotation has ended
+     */
+    public record Welcome(
+            Membership members,
+            Map<String, String> settings,
+            @Nullable String adminToken) {}
 
     @JsonTypeName("welcome")
     record AskWelcome() implements Call<Welcome> {
@@ -56,8 +65,12 @@ public final class ClusterCalls implements AutoCloseable {
         node.calls().answer(AskWelcome.class, _ -> {
             node.catalog().sync();
             ClusterConfig own = roster.file();
+            String adminToken = node.compute(own::adminToken);
+            String credential = Token.ofReplacedAdmin(adminToken).grant().credential();
             return new Welcome(
-                    node.catalog().read(Membership.FAMILY, "").get(), own.settings(), node.compute(own::adminToken));
+                    node.catalog().read(Membership.FAMILY, "").get(),
+                    own.settings(),
+                    node.catalog().get(Token.FAMILY, credential) == null ? adminToken : null);
         });
     }
 
