@@ -16,7 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Restarts a cluster's nodes one at a time, each once it says that it is safe to stop. */
 final class RollingRestart {
@@ -43,11 +45,48 @@ final class RollingRestart {
     /** Starts the file's nodes that are stopped, and restarts those that aren't ready. Until then the map may be out of reach. */
     void revive(ClusterConfig file) throws IOException, InterruptedException {
         startStopped(file, file.ownNodes());
-        for (Map.Entry<NodeConfig, JsonTree> node : due(file.ownNodes()).entrySet()) {
-            if (!node.getValue().path("ready").asBoolean(false)) {
+        Map<NodeConfig, JsonTree> unready = due(file.ownNodes());
+        unready.values().removeIf(status -> status.path("ready").asBoolean(false));
+        List<NodeConfig> answering = new ArrayList<>();
+        for (Map.Entry<NodeConfig, JsonTree> node : unready.entrySet()) {
+            if (!force && answersLookups(node.getValue())) {
+                answering.add(node.getKey());
+            } else {
                 restart(file, node.getKey());
             }
         }
+        for (NodeConfig node : answering) {
+            reviveOnceItsCopiesAreSpare(file, node);
+        }
+    }
+
+    /** A node that is unready in another role goes on answering from its copies. */
+    private static boolean answersLookups(JsonTree status) {
+        return status.at("/identity/refusal").asString("").isEmpty()
+                && Stream.of("hot_copies", "cold_copies", "dormant_copies")
+                        .anyMatch(kind -> status.path("serve").path(kind).asInt(0) > 0);
+    }
+
+    /** One that becomes ready meanwhile is left to {@link #roll}. */
+    private void reviveOnceItsCopiesAreSpare(ClusterConfig file, NodeConfig node)
+            throws IOException, InterruptedException {
+        machines.log()
+                .accept(node.id()
+                        + " is not ready, but answers lookups. It restarts once others can, or with --force.");
+        calls.request(new Requests.Restart(List.of(node.id())));
+        AtomicBoolean isReady = new AtomicBoolean();
+        watch.await(node.id() + " is ready, or holds no table's only copy", () -> {
+            Watch.Status status = watch.seenBy(node);
+            isReady.set(isReady(status, node));
+            return isReady.get() || !holdsOnlyCopy(status, node);
+        });
+        if (!isReady.get()) {
+            restart(file, node);
+        }
+    }
+
+    private static boolean holdsOnlyCopy(Watch.Status status, NodeConfig node) {
+        return status.of(node).path("holds_only_copy").asBoolean(true);
     }
 
     /** Returns all the nodes that were restarted. */
@@ -112,11 +151,7 @@ final class RollingRestart {
 
     private void awaitSafeToStop(ClusterConfig cluster, NodeConfig node) throws IOException, InterruptedException {
         if (node.has(Role.SERVE) && !force && cluster.with(Role.SERVE).size() > 1) {
-            awaitSeenBy(
-                    cluster,
-                    node,
-                    "holds no table's only copy",
-                    status -> !status.of(node).path("holds_only_copy").asBoolean(true));
+            awaitSeenBy(cluster, node, "holds no table's only copy", status -> !holdsOnlyCopy(status, node));
         }
         if (node.roles().stream().anyMatch(role -> isNeverSafe(cluster, node, role))) {
             machines.log()
