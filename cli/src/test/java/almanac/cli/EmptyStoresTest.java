@@ -46,6 +46,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Store nodes come back with empty or former folders, while the node with the other roles runs on. */
 class EmptyStoresTest {
+    private static final String TAG_AND_STANDING = "{folder-*,settled,healing,new}";
+
     @TempDir
     Path home;
 
@@ -292,15 +294,7 @@ class EmptyStoresTest {
         for (int table = 0; table < 60; table++) {
             admin.table("acme/t" + table).replace(Csv.of("sku,price\na,1\n"));
         }
-        try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
-            for (NodeConfig store : config.with(Role.STORE)) {
-                // As release 0.2.0-preview left them.
-                cluster.kill(store.id());
-                deleteFrom(disk(store), "{folder-*,settled,healing,new}");
-                map.set(FolderTag.FAMILY, store.id(), null);
-            }
-        }
-        cluster.killAll();
+        stopAsAnEarlierRelease();
         for (NodeConfig store : threeStores()) {
             takeDisk(store, store.id());
             FrozenFormatsTest.copy(disk(config.with(Role.STORE).getLast()), disk(store));
@@ -312,6 +306,40 @@ class EmptyStoresTest {
         putBackAtOnce();
         cluster.up();
         assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("r2-vlate-1")
+    void standInsForAllThreeFoldersThatAnEarlierReleaseWroteToAreRefusedAtTheUpgrade() throws Exception {
+        start(3);
+        createPrices();
+        cluster.killAll();
+        // They will have objects, but not those of every table.
+        for (NodeConfig store : threeStores()) {
+            FrozenFormatsTest.copy(disk(store), home.resolve(store.id()));
+            deleteFrom(home.resolve(store.id()), TAG_AND_STANDING);
+        }
+        cluster.up();
+        ClusterConfig config = cluster.config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        admin.table("acme/other").replace(Csv.of("sku,price\na,1\n"));
+        stopAsAnEarlierRelease();
+        putBackAtOnce();
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
+    }
+
+    /** Leaves the folders and the map as release 0.2.0-preview did. */
+    private void stopAsAnEarlierRelease() throws Exception {
+        ClusterConfig config = cluster.config();
+        try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
+            for (NodeConfig store : config.with(Role.STORE)) {
+                cluster.kill(store.id());
+                deleteFrom(disk(store), TAG_AND_STANDING);
+                map.set(FolderTag.FAMILY, store.id(), null);
+            }
+        }
+        cluster.killAll();
     }
 
     private static void deleteFrom(Path disk, String glob) throws IOException {

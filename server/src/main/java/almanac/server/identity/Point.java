@@ -39,6 +39,15 @@ public record Point(Identity identity, long revision) {
         return identity.eras().getLast();
     }
 
+    /** Changes with a forced start or a recovery. Only after those can a map name objects that were deleted before. */
+    public long branch() {
+        return identity.eras().reversed().stream()
+                .filter(Era::forced)
+                .mapToLong(Era::id)
+                .findFirst()
+                .orElse(identity.line().hashCode());
+    }
+
     public Point at(long otherRevision) {
         return new Point(identity, otherRevision);
     }

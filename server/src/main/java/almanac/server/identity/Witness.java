@@ -58,6 +58,12 @@ public final class Witness {
         return held == null ? null : held.era().id();
     }
 
+    /** That of its {@linkplain Point#branch point}, or 0 without one. Any thread. */
+    public long branch() {
+        Point held = point;
+        return held == null ? 0 : held.branch();
+    }
+
     /** Moves on to the point if that leads on from the last, and returns what it then holds. Any thread. */
     public synchronized Point see(Point next) {
         Point held = point;

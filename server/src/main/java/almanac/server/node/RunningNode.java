@@ -126,7 +126,8 @@ public final class RunningNode implements AutoCloseable {
                         self,
                         network,
                         scheduler.troubles(),
-                        () -> admission != null && admission.isPending())
+                        () -> admission != null && admission.isPending(),
+                        witness::branch)
                 : null;
 
         HttpPeers peers = new HttpPeers(roster.contacts(), network, peerLoop);

@@ -92,6 +92,10 @@ final class Catalog {
         return recentlyDeleted.getIfPresent(name) != null;
     }
 
+    void forgetDeletions() {
+        recentlyDeleted.invalidateAll();
+    }
+
     List<Seal> list(String prefix, String after, int limit) {
         var tail = after.compareTo(prefix) < 0 ? inNameOrder.tailMap(prefix, true) : inNameOrder.tailMap(after, false);
         List<Seal> seals = new ArrayList<>();

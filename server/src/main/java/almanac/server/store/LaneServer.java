@@ -202,11 +202,15 @@ final class LaneServer implements AutoCloseable {
                 yield Wire.REPAIR_LAG.encode(ready ? lag : new Wire.RepairLag(lag.fence(), Long.MAX_VALUE));
             }
             case Wire.DELETE -> {
-                node.objects.delete(Wire.NAMES.decode(body), node.deletions::note);
+                long branch = node.deletions.branch();
+                // Again, so that the branch is the caller's however long the request has waited.
+                requireOwnEra(request);
+                node.objects.delete(
+                        Wire.NAMES.decode(body), seals -> node.deletions.note(new Wire.Deleted(branch, seals)));
                 yield confirm(request);
             }
             case Wire.DROP -> {
-                node.objects.drop(Wire.SEALS.decode(body));
+                node.deletions.drop(Wire.DELETED.decode(body));
                 yield Buffer.buffer();
             }
             case Wire.OWED -> Wire.OWED_PAGE.encode(node.deletions.answer(Wire.OWED_TO.decode(body)));

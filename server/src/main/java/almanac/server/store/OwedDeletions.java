@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import almanac.server.disk.Seal;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,13 +29,21 @@ import org.slf4j.LoggerFactory;
  * <p>Nothing rests on it but how soon garbage goes. If the file is lost, the cleaner deletes those objects again.
  */
 final class OwedDeletions {
+    /** So many are saved at once, even while the node answers. */
     static final int PAGE = 4096;
+    /** The position after the last page. That of the first is 0. */
+    static final long END = -1;
+
+    record Page(List<Seal> seals, long next) {
+        static final Page NONE = new Page(List.of(), END);
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(OwedDeletions.class);
     /** For the clocks of the objects' writers. */
     private static final long SKEW_MILLIS = 10 * 60_000;
 
     private static final int MOST_IN_MEMORY = 2 * PAGE;
+    private static final int PAGE_BYTES = 128 << 10;
 
     private final Path file;
     private final LongSupplier wallMillis;
@@ -50,11 +58,12 @@ final class OwedDeletions {
         this.wallMillis = wallMillis;
         hasFile = Files.exists(file);
         answeredMillis = wallMillis.getAsLong();
-        try (Stream<String[]> lines = lines()) {
-            lines.findFirst()
+        try {
+            soundLines(read(0))
+                    .findFirst()
                     .filter(fields -> fields.length == 1)
                     .ifPresent(fields -> answeredMillis = Long.parseLong(fields[0]));
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException e) {
             LOG.debug("{} can't be read", file, e);
         }
     }
@@ -78,12 +87,11 @@ final class OwedDeletions {
                 savesBefore = saves;
                 told = List.copyOf(recent);
             }
-            List<Seal> page;
-            int number = 0;
-            do {
-                page = page(number++);
-                tell.accept(page);
-            } while (page.size() == PAGE);
+            for (long position = 0; position != END; ) {
+                Page page = page(position);
+                tell.accept(page.seals);
+                position = page.next;
+            }
             T answer = call.get();
             forget(savesBefore, told);
             return answer;
@@ -93,16 +101,20 @@ final class OwedDeletions {
         }
     }
 
-    /** One with fewer than {@link #PAGE} is the last. */
-    synchronized List<Seal> page(int number) {
-        try (Stream<String[]> lines = lines()) {
-            return Stream.concat(lines.filter(fields -> fields.length > 1).map(OwedDeletions::sealOf), recent.stream())
-                    .skip((long) number * PAGE)
-                    .limit(PAGE)
-                    .toList();
-        } catch (IOException | UncheckedIOException e) {
+    /** The position is an offset in the file. The last page also has what is not yet saved. */
+    synchronized Page page(long position) {
+        try {
+            String text = read(position);
+            if (text.length() < PAGE_BYTES) {
+                return new Page(Stream.concat(sealsIn(text), recent.stream()).toList(), END);
+            }
+            // Only damage makes a line as long as a page.
+            int lastLine = text.lastIndexOf('\n');
+            int taken = lastLine > 0 ? lastLine : PAGE_BYTES;
+            return new Page(sealsIn(text.substring(0, taken)).toList(), position + taken);
+        } catch (IOException e) {
             LOG.debug("{} can't be read", file, e);
-            return List.of();
+            return Page.NONE;
         }
     }
 
@@ -144,17 +156,28 @@ final class OwedDeletions {
         return HexFormat.of().toHexDigits(Seal.checksum(ByteBuffer.wrap(fields.getBytes(ISO_8859_1)))) + " " + fields;
     }
 
+    private String read(long position) throws IOException {
+        if (!hasFile) {
+            return "";
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            in.skipNBytes(position);
+            return new String(in.readNBytes(PAGE_BYTES), ISO_8859_1);
+        }
+    }
+
     /** The fields of those that pass their checksums. */
-    @SuppressWarnings("StreamResourceLeak")
-    private Stream<String[]> lines() throws IOException {
-        return !hasFile
-                ? Stream.empty()
-                : Files.lines(file, ISO_8859_1).mapMulti((line, sound) -> {
-                    String fields = line.substring(line.indexOf(' ') + 1);
-                    if (line.equals(line(fields))) {
-                        sound.accept(fields.split(" ", -1));
-                    }
-                });
+    private static Stream<String[]> soundLines(String text) {
+        return text.lines().mapMulti((line, sound) -> {
+            String fields = line.substring(line.indexOf(' ') + 1);
+            if (line.equals(line(fields))) {
+                sound.accept(fields.split(" ", -1));
+            }
+        });
+    }
+
+    private static Stream<Seal> sealsIn(String text) {
+        return soundLines(text).filter(fields -> fields.length > 1).map(OwedDeletions::sealOf);
     }
 
     private static Seal sealOf(String[] fields) {

@@ -65,6 +65,8 @@ final class PeerFollower {
     private NavigableMap<String, Seal> missedSoFar = new TreeMap<>();
 
     private int passListNumber;
+    /** What a pass has left out as just deleted may be needed on another branch. */
+    private long passBranch;
     /** What this node lacks and need not copy, but may have saved under a former list before its start. */
     private final NavigableMap<String, Seal> formerShare = new ConcurrentSkipListMap<>();
 
@@ -101,12 +103,15 @@ final class PeerFollower {
         if (now.epoch().former().isEmpty()) {
             formerShare.clear();
         }
+        long branch = deletions.branch();
         if (begun != wanted.get()
+                || passBranch != branch
                 || passListNumber != now.listNumber()
                 || (isFullyReconciled()
                         && unfinished == null
                         && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
             begun = wanted.get();
+            passBranch = branch;
             passListNumber = now.listNumber();
             beginPass();
         }

@@ -81,6 +81,7 @@ public final class StoreService implements AutoCloseable {
             PeerNetwork network,
             Troubles troubles,
             BooleanSupplier inDoubt,
+            LongSupplier branch,
             LogFile.Reopening logs)
             throws IOException {
         this.troubles = troubles;
@@ -95,7 +96,7 @@ public final class StoreService implements AutoCloseable {
         repairs = new Line(repairLoops, Lane.BULK, network);
 
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
-        deletions = new PeerDeletions(folder, node.id(), objects, repairs);
+        deletions = new PeerDeletions(folder, node.id(), objects, repairs, branch);
         peers = new StorePeers(cluster, node.id(), repairs, copies, deletions, 2 * settings.repairMillis());
         Supplier<List<Replica>> others =
                 () -> peers.followers().map(PeerFollower::peer).toList();
@@ -122,10 +123,16 @@ public final class StoreService implements AutoCloseable {
      * Takes the folder and the ports, and returns. Reading the folder and reconciling go on in the background.
      *
      * @param inDoubt whether the folder may be the wrong one. Meanwhile it can only be read, and the node isn't ready
+     * @param branch of the history that the folder has seen. When it changes, the map may name objects that were deleted before
      */
     public static StoreService start(
-            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles, BooleanSupplier inDoubt) {
-        return start(cluster, node, network, troubles, inDoubt, LogFile.FROM_DISK);
+            ClusterConfig cluster,
+            NodeConfig node,
+            PeerNetwork network,
+            Troubles troubles,
+            BooleanSupplier inDoubt,
+            LongSupplier branch) {
+        return start(cluster, node, network, troubles, inDoubt, branch, LogFile.FROM_DISK);
     }
 
     static StoreService start(
@@ -134,10 +141,11 @@ public final class StoreService implements AutoCloseable {
             PeerNetwork network,
             Troubles troubles,
             BooleanSupplier inDoubt,
+            LongSupplier branch,
             LogFile.Reopening logs) {
         StoreService service;
         try {
-            service = new StoreService(cluster, node, network, troubles, inDoubt, logs);
+            service = new StoreService(cluster, node, network, troubles, inDoubt, branch, logs);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

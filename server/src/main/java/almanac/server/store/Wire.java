@@ -82,9 +82,13 @@ final class Wire {
     record RepairLag(long fence, long millis) {}
 
     /** Asks for a page of a node's {@link OwedDeletions}. */
-    record OwedTo(String node, int page) {}
+    record OwedTo(String node, long position) {}
 
-    record Owed(List<Seal> seals, boolean hasMore) {}
+    /** Puts that were deleted on that branch of history. */
+    record Deleted(long branch, List<Seal> seals) {}
+
+    /** @param next the position of the next page, or {@link OwedDeletions#END} */
+    record Owed(Deleted deleted, long next) {}
 
     record Cursor(long run, long arrival) {
         static final Cursor START = new Cursor(0, 0);
@@ -132,7 +136,7 @@ final class Wire {
     }
 
     private static final Found[] FOUND = Found.values();
-    static final Codec<List<Seal>> SEALS = new Codec<Seal>(
+    private static final Codec<List<Seal>> SEALS = new Codec<Seal>(
                     (out, seal) -> text(out, seal.name())
                             .appendInt(seal.length())
                             .appendLong(seal.putAtMillis())
@@ -174,13 +178,16 @@ final class Wire {
             (out, listing) -> SEALS.writer.accept(flag(out, listing.ready), listing.seals),
             in -> new Listing(in.get() != 0, SEALS.reader.apply(in)));
     static final Codec<OwedTo> OWED_TO = new Codec<>(
-            (out, asked) -> text(out, asked.node).appendInt(asked.page), in -> new OwedTo(text(in), in.getInt()));
+            (out, asked) -> text(out, asked.node).appendLong(asked.position), in -> new OwedTo(text(in), in.getLong()));
+    static final Codec<Deleted> DELETED = new Codec<>(
+            (out, deleted) -> SEALS.writer.accept(out.appendLong(deleted.branch), deleted.seals),
+            in -> new Deleted(in.getLong(), SEALS.reader.apply(in)));
     static final Codec<Owed> OWED_PAGE = new Codec<>(
             (out, owed) -> {
-                SEALS.writer.accept(out, owed.seals);
-                flag(out, owed.hasMore);
+                DELETED.writer.accept(out, owed.deleted);
+                out.appendLong(owed.next);
             },
-            in -> new Owed(SEALS.reader.apply(in), in.get() != 0));
+            in -> new Owed(DELETED.reader.apply(in), in.getLong()));
     static final Codec<Since> SINCE = new Codec<>(
             (out, since) -> cursor(out, since.cursor).appendLong(since.minAgeMillis),
             in -> new Since(cursor(in), in.getLong()));

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,17 @@ class PointTest {
             now = next;
         }
         assertThat(now.toBytes().length).isLessThan(8192);
+    }
+
+    @Test
+    void branchChangesWithEachForcedStartAndLineButWithNoOtherStart() {
+        Point forced = history.force(first.at(90));
+
+        assertThat(history.restart(first, 200).branch()).isEqualTo(first.branch());
+        assertThat(history.restart(forced, forced.revision() + 1).branch()).isEqualTo(forced.branch());
+        assertThat(Stream.of(first, forced, history.force(forced), history.begin(100))
+                        .map(Point::branch))
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -51,6 +51,15 @@ class OwedDeletionsTest {
     }
 
     @Test
+    void damageThatIsLongerThanAPageCostsNoOtherLine() throws IOException {
+        start().add(List.of(putAt(1)));
+        Files.writeString(folder.resolve("owed"), "\n" + "\0".repeat(1 << 20), APPEND);
+        start().add(List.of(putAt(2)));
+
+        assertThat(toldBy(start())).containsExactly(putAt(1), putAt(2));
+    }
+
+    @Test
     void deletionWhileTheNodeIsBeingToldIsToldNextTime() {
         OwedDeletions owed = start();
         for (Seal late : List.of(putAt(1), putAt(2))) {

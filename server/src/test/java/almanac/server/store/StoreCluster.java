@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +40,7 @@ public final class StoreCluster implements AutoCloseable {
     private final List<NodeConfig> nodes = new ArrayList<>();
     private final Map<String, String> settings = new HashMap<>(Map.of("store_repair_millis", "20"));
     private final Map<Integer, StoreService> running = new HashMap<>();
+    private final Map<Integer, Long> branches = new ConcurrentHashMap<>();
     private ClusterConfig config;
     private ReplicatedObjectStore client;
 
@@ -120,14 +122,26 @@ public final class StoreCluster implements AutoCloseable {
     }
 
     void start(int node, LogFile.Reopening logs) {
-        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles, () -> false, logs));
+        running.put(
+                node,
+                StoreService.start(
+                        config,
+                        nodes.get(node),
+                        NETWORK,
+                        troubles,
+                        () -> false,
+                        () -> branches.getOrDefault(node, 0L),
+                        logs));
         node(node).heed(config);
     }
 
     /** Starts a node that knows of no other. */
     void startAlone(int node) {
         var alone = new ClusterConfig(folder, List.of(nodes.get(node)), settings);
-        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK, troubles, () -> false));
+        running.put(
+                node,
+                StoreService.start(
+                        alone, nodes.get(node), NETWORK, troubles, () -> false, () -> branches.getOrDefault(node, 0L)));
         await("the node is ready", running.get(node)::isReady);
     }
 
@@ -136,8 +150,16 @@ public final class StoreCluster implements AutoCloseable {
         NodeConfig own = nodes.get(node);
         NodeConfig moved = new NodeConfig(
                 own.id(), own.roles(), own.url(), own.dir(), null, own.storePort(), freePort(), null, null);
-        running.put(node, StoreService.start(config, moved, NETWORK, troubles, () -> false));
+        running.put(
+                node,
+                StoreService.start(
+                        config, moved, NETWORK, troubles, () -> false, () -> branches.getOrDefault(node, 0L)));
         await("the node is ready", running.get(node)::isReady);
+    }
+
+    /** As when the node learns of a forced start. */
+    void enterNextBranch(int node) {
+        branches.merge(node, 1L, Long::sum);
     }
 
     void stop(int node) {

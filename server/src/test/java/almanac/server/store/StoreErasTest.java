@@ -26,7 +26,8 @@ class StoreErasTest {
                         cluster.config().nodes().getFirst(),
                         new PeerNetwork("secret"),
                         new Troubles(() -> 0),
-                        () -> false);
+                        () -> false,
+                        () -> 0);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             store.put("kept", KEPT, Lane.BULK).join();
@@ -50,7 +51,8 @@ class StoreErasTest {
                         cluster.config().nodes().getFirst(),
                         own,
                         new Troubles(() -> 0),
-                        () -> false);
+                        () -> false,
+                        () -> 0);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             assertThat(store.list("pack/", "", 10).join()).isEmpty();
@@ -79,7 +81,8 @@ class StoreErasTest {
                         cluster.config().nodes().getFirst(),
                         network,
                         new Troubles(() -> 0),
-                        inDoubt::get);
+                        inDoubt::get,
+                        () -> 0);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), network)) {
             StoreCluster.await("the node is ready", node::isReady);
             store.put("kept", KEPT, Lane.BULK).join();
@@ -104,7 +107,8 @@ class StoreErasTest {
                         cluster.config().nodes().getFirst(),
                         own,
                         new Troubles(() -> 0),
-                        () -> false);
+                        () -> false,
+                        () -> 0);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             callers.speakFor(() -> 1L);

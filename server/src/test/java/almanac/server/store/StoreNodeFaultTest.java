@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreNodeFaultTest extends StoreScenario {
     @Test
@@ -193,11 +195,7 @@ class StoreNodeFaultTest extends StoreScenario {
     }
 
     private void assertDeletedObjectsAreNotCopied(boolean othersRestart) {
-        start(3, Map.of());
-        putSome("doomed");
-        IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
-        cluster.stop(2);
-        cluster.client().delete(List.copyOf(saved.keySet())).join();
+        deleteAllWhileTheLastNodeIsAway();
         if (othersRestart) {
             cluster.stopAll();
         }
@@ -209,6 +207,55 @@ class StoreNodeFaultTest extends StoreScenario {
         assertThat(cluster.sealsAt(0, "doomed/")).isEmpty();
         assertThat(cluster.sealsAt(1, "doomed/")).isEmpty();
         assertThat(cluster.sealsAt(2, "doomed/")).isEmpty();
+    }
+
+    @Test
+    @KnownBug("returning-store-brings-purged-rows")
+    void repairDoesNotBringBackWhatWasDeletedBeforeTheOthersLostTheirDisks() throws IOException {
+        deleteAllWhileTheLastNodeIsAway();
+        cluster.stopAll();
+        deleteFolder(cluster.folderOf(0));
+        deleteFolder(cluster.folderOf(1));
+
+        cluster.startAll();
+
+        assertThat(cluster.sealsAt(0, "doomed/")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatMissedDeletionsGivesTheObjectsBackAfterAForcedStart(boolean othersRestart) {
+        deleteAllWhileTheLastNodeIsAway();
+        if (othersRestart) {
+            cluster.stopAll();
+        }
+        IntStream.range(0, 3).forEach(cluster::enterNextBranch);
+
+        cluster.startAll();
+
+        assertThat(cluster.sealsAt(2, "doomed/")).hasSize(saved.size());
+        IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
+        assertAllReadable();
+        assertThat(cluster.folderOf(0)).isDirectoryNotContaining("glob:**/owed-*");
+    }
+
+    @Test
+    void nodeTakesNoDeletionFromPeersThatHaveYetToLearnOfAForcedStart() {
+        deleteAllWhileTheLastNodeIsAway();
+        cluster.stopAll();
+        cluster.enterNextBranch(2);
+
+        cluster.startAll();
+
+        assertThat(cluster.sealsAt(2, "doomed/")).hasSize(saved.size());
+    }
+
+    private void deleteAllWhileTheLastNodeIsAway() {
+        start(3, Map.of());
+        putSome("doomed");
+        IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
+        cluster.stop(2);
+        cluster.client().delete(List.copyOf(saved.keySet())).join();
     }
 
     @Test
