@@ -1,7 +1,7 @@
 # Three empty store folders that 0.1.0 had opened took writes after the upgrade
 
 Names: r2-vlate-1
-State: fixed
+State: open for some stand-ins that the earlier release has written to. The rest is fixed
 
 ## Who found it
 
@@ -21,7 +21,11 @@ A folder with neither an object nor a mark is now `UNUSED`. To call it empty at 
 
 If the earlier release ran for longer, it filled the stand-ins from the fourth node, and no folder shows that. So with more than three store nodes the first cold start also looks for every table's present files (`Inheritance`), and refuses if one is in no folder.
 
-Stand-ins that the earlier release has filled are still taken if no present file is missing, if there are only three store nodes, or if some store node's mark is of another era. That release had then already taken them as its own.
+## What is open
+
+Stand-ins that the earlier release has filled are still taken if no present file is missing, if there are only three store nodes, or if some store node's mark is of another era. That release had then already taken them as its own. Tables whose files are only on the real disks are damaged, and after the upgrade those disks are refused if they come back together.
+
+No fix of these has been tried. The earlier release kept no record of its folders, so a missing file is the only evidence. Looking for one in clusters of up to three store nodes would also refuse each that merely has a damaged table. And the real disks would lack what the earlier release confirmed on the stand-ins.
 
 ## Cost
 
@@ -30,3 +34,5 @@ That first start reads two small files of each table and a byte of each other fi
 ## Test
 
 `AdmissionTest.folderThatAnEarlierReleaseOnlyOpenedIsNotInherited` and its rows with `n`, and `EmptyStoresTest.threeFoldersThatAnEarlierReleaseFilledFromTheFourthAreRefusedAtTheUpgrade`.
+
+`EmptyStoresTest.standInsForAllThreeFoldersThatAnEarlierReleaseWroteToAreRefusedAtTheUpgrade` is expected to fail. It shows the case of three store nodes.

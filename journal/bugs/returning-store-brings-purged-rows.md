@@ -1,7 +1,7 @@
 # A store node that returned after long gave purged rows back to its peers
 
 Names: returning-store-brings-purged-rows
-State: fixed
+State: open after further faults, where the rows come back until they are erased again. The rest is fixed
 
 ## Who found it
 
@@ -24,13 +24,24 @@ Each store node now also passes its deletions on to a peer before it copies from
 
 A deletion names the whole seal of one put, and is not passed on if the name is in use again. So a returned disk still mends what the others have lost, and a later put is safe. Objects that were put over 10 minutes after the member left aren't noted, which bounds the file.
 
-The cleaner's second erasure still covers further faults: all nodes that saw the deletion are down or have lost their disks, the absent node has another put of the object than they had, or it was only cut off and a new node reaches it first.
+## What is open
+
+The peers still copy purged rows from the returning node, and keep them until the cleaner's second erasure, in these cases:
+
+- All nodes that saw the deletion are down or have lost their disks.
+- The absent node has another put of the object than they had.
+- It was only cut off, and a new node reaches it first.
+- The cluster was [forced to start](forced-start-drops-the-last-replica.md) meanwhile, or the node has no readable `identity`.
+
+No fix of these has been tried. A store node can't tell such an object from the last replica of one that it has lost. Only the cleaner knows what the map names, and it can list the store only once enough nodes have copied what they lack.
 
 ## Cost
 
 One small record for each purged table stays in the map while a store node is away. Each other store node keeps about 90 bytes on its disk for each older object that it deletes meanwhile, and that file outlasts the member's removal.
-Each deletion is sent once more by each holder to each peer, in batches. A node that starts beside a frozen peer offers its objects 3 s later. Packs that were joined and deleted while a node was away no longer come back to mend their segment. By the code, nor do deleted objects that an older map names after a forced start.
+Each deletion is sent once more by each holder to each peer, in batches. A node that starts beside a frozen peer offers its objects 3 s later. Packs that were joined and deleted while a node was away no longer come back to mend their segment.
 
 ## Test
 
 `ReturningStoreTest`, `OwedDeletionsTest`, and in `StoreNodeFaultTest`: `repairDoesNotBringBackWhatWasDeletedBeforeTheOthersRestarted`, `emptiedNodeCopiesNothingDeletedFromOneThatReturns` and `deletionThatANodeMissedSparesALaterPutOfTheName`.
+
+`StoreNodeFaultTest.repairDoesNotBringBackWhatWasDeletedBeforeTheOthersLostTheirDisks` is expected to fail. It shows the first open case.
