@@ -190,9 +190,10 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | Third ops-REPORT 3, 5 and 6: `join` at such a node, a `Restarting` record that stays, unready nodes restarted unasked | not tried | |
 | RECORDED ratis-transport-and-reflection | not real | No fault showed. Read Appender, SyncedAppends and RatisTimers; a missing field fails every start of Ratis, and so the tests. Ran the pointer tests under stalls of up to 12 s, and the checker with six faults on real processes. Loaded upgrades from four builds were run by a tester, and held |
 | A name that never became a table is forgotten one history after its dry run, but a moved copy of those rows can stay for up to another. A purge then gets 404 | not tried | Only read, beside never-a-table-forgets-its-rows |
-| After a forced start onto an older map, a returning store node drops deleted objects which that map names | not tried | Two models read it, and think it real. It came with the fix of returning-store-brings-purged-rows.md |
+| After a forced start onto an older map, a returning store node drops deleted objects which that map names | fixed | Shown on real processes: forced-start-drops-the-last-replica.md |
 | Lookups time out in a recorder's first seconds, with no fault | not tried | Seen in three sets of runs on crowded cores, and never traced |
-| A damaged rescue with a name of the older form is never deleted. `OwedDeletions.page` is quadratic | not tried | Testers read them. No release wrote such a rescue |
+| A damaged rescue with a name of the older form is never deleted. | not tried | A tester read it. No release wrote such a rescue |
+| `OwedDeletions.page` is quadratic | fixed | Read, not measured. A page now begins at an offset in the file |
 | A node with a replaced admin token and no map refuses tenants' lookups too | not tried | A tester read it |
 | public: `Content-Encoding` over a `.gz` | within the promises | Ran, with a server that ignores `Accept-Encoding: identity`. One layer of gzip loads. Two layers, or deflate, fail the pass and store nothing. The message for deflate names another cause |
 | client-REPORT: failed lookups beside a frozen node | not tried | Only read Lane, Link and OtherShards, and saw no cause but load. The third tester froze each node without uploads, and no lookup failed |
