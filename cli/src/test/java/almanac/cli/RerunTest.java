@@ -349,6 +349,20 @@ class RerunTest {
         assertThat(versionOf(merge)).isEqualTo(5);
     }
 
+    @ParameterizedTest
+    @CsvSource({"flaps-merged, %s --merge", "flaps-whole, %s", "flaps-piped, - --merge < <(cat %s)"})
+    void theNextFileWithTheBytesOfAnUnsettledOneIsNotCalledSaved(String name, String way) throws Exception {
+        almanac.write("rerun-c.csv", "sku,note\nk1,a\n");
+        String command = "acme/" + name + " " + way;
+        loseReply(command.replace("%s", "rerun-a.csv"));
+        assertThat(versionOf(command.replace("%s", "rerun-b.csv") + (way.contains("--merge") ? "" : " --merge")))
+                .isEqualTo(2);
+
+        String next = command.replace("%s", "rerun-c.csv");
+        assertThat(upload(next).expect(Exit.OUTCOME_UNKNOWN).err()).contains("as version 1", "--restart");
+        assertThat(versionOf(next + " --restart")).isEqualTo(3);
+    }
+
     @Test
     void aJobThatStartsOverMergesItsChangesAgainOverItsWholeFile() throws Exception {
         String merge = "acme/two-steps rerun-b.csv --merge";

@@ -451,6 +451,17 @@ class UploadTest {
     }
 
     @Test
+    void anExportLeavesTheDraftOfAnotherContainersProcessWithItsIdAlone() throws Exception {
+        almanac.write("twin.csv", "sku\nwhole\n");
+        almanac.ok("upload acme/twin twin.csv");
+
+        almanac.ok("export acme/twin -o twin.csv $(printf $$ | tee twin.pid >.twin.csv.partial-$$)");
+
+        String id = Files.readString(almanac.home().resolve("twin.pid"));
+        assertThat(almanac.home().resolve(".twin.csv.partial-" + id)).hasContent(id);
+    }
+
+    @Test
     void aKilledExportsDraftIsNoPartOfItsFolder() throws Exception {
         Files.createDirectory(almanac.home().resolve("drafts"));
         almanac.write("drafts/a.csv", "sku\nwhole\n");
