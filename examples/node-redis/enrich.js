@@ -1,5 +1,4 @@
 // Copies JSON log events from standard input to standard output, adding each one's row from its tenant's hosts table.
-import { createInterface } from "node:readline";
 import { Readable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { createClient, ErrorReply } from "redis";
@@ -63,7 +62,21 @@ async function enrich(line) {
   return line.trimEnd().slice(0, -1) + comma + JSON.stringify(added).slice(1) + "\n";
 }
 
+// Not by node:readline, which also ends a line at characters that JSON allows in a text.
+async function* linesOf(input) {
+  let rest = "";
+  for await (const chunk of input.setEncoding("utf8")) {
+    const [first, ...others] = chunk.split("\n");
+    rest += first;
+    for (const next of others) {
+      yield rest.replace(/\r$/, "");
+      rest = next;
+    }
+  }
+  if (rest) yield rest;
+}
+
 // The client pipelines the lookups that are under way together, and map keeps the events in order.
-const lines = Readable.from(createInterface({ input: process.stdin, crlfDelay: Infinity }));
+const lines = Readable.from(linesOf(process.stdin));
 await pipeline(lines.map(enrich, { concurrency: 1000 }), process.stdout);
 await redis.close();

@@ -28,6 +28,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,9 @@ import picocli.CommandLine.Option;
             "  almanac export acme/hosts --follow -o /etc/vector/hosts.csv"
         })
 public final class ExportCommand extends TableCommand {
+    /** Not the process's id, which is the same in every container. */
+    private static final String DRAFT_SUFFIX = ".partial-" + Integer.toUnsignedString(new SecureRandom().nextInt());
+
     @Option(names = "--version", paramLabel = "N", description = "The version. Default: the latest.")
     @Nullable
     Long version;
@@ -213,8 +217,7 @@ public final class ExportCommand extends TableCommand {
         }
         Path target = Files.exists(file) ? file.toRealPath() : file;
         // Hidden, so that a folder's upload leaves it out if this process is killed.
-        Path draft = target.resolveSibling("." + target.getFileName() + ".partial-"
-                + ProcessHandle.current().pid());
+        Path draft = target.resolveSibling("." + target.getFileName() + DRAFT_SUFFIX);
         try (FileOutputStream sink = createLike(target, draft)) {
             write(export, sink);
             sink.getFD().sync();

@@ -40,6 +40,7 @@ final class Bookmark {
     private final List<Unsettled> cutPipes = new ArrayList<>();
 
     private boolean isRerun;
+    private boolean mayBeNew;
     private boolean isSaved = true;
 
     Bookmark(
@@ -66,6 +67,7 @@ final class Bookmark {
                 command,
                 null,
                 isOfFolder ? Boolean.FALSE : null,
+                null,
                 null);
     }
 
@@ -105,6 +107,7 @@ final class Bookmark {
             upload = upload.with(content);
             save(this::enter);
         } else {
+            mayBeNew = earlier.mayPrecede(upload.command());
             endUnwritten();
             carryOn(earlier);
         }
@@ -139,8 +142,9 @@ final class Bookmark {
 
     void endCommitted() {
         tidy(uploads -> {
-            int own = positionIn(uploads);
-            uploads.subList(0, own + 1).removeIf(other -> isOwn(other) || upload.supersedes(other));
+            List<Unsettled> untilOwn = uploads.subList(0, positionIn(uploads) + 1);
+            untilOwn.removeIf(other -> isOwn(other) || upload.supersedes(other));
+            untilOwn.replaceAll(other -> other.after(upload));
         });
     }
 
@@ -203,6 +207,11 @@ final class Bookmark {
     /** Whether another run may have committed this upload. */
     boolean isRetry() {
         return isRerun || awaitsContent() || use == Use.GIVEN_KEY;
+    }
+
+    /** Whether only its bytes gave this run an earlier one's key. */
+    boolean mayBeNew() {
+        return mayBeNew;
     }
 
     /** Whether the same command, without {@code --restart}, will have this key. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts.
  *     False for a folder, which is listed again between its last byte and its commit. Null if its files decide
  * @param head of a pipe without an origin, until its content is known
+ * @param isFollowed of a pipe without an origin: another such pipe has been committed since
  */
 record Unsettled(
         String key,
@@ -27,7 +28,8 @@ record Unsettled(
         Command command,
         @Nullable String content,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isOneRequest,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PipeHead head) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PipeHead head,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean isFollowed) {
 
     enum Kind {
         REPLACE,
@@ -66,16 +68,50 @@ record Unsettled(
 
     Unsettled with(String digest) {
         return new Unsettled(
-                key, cluster, line, begunMillis, windowSeconds, build, command, digest, isOneRequest, null);
+                key, cluster, line, begunMillis, windowSeconds, build, command, digest, isOneRequest, null, isFollowed);
     }
 
     Unsettled with(PipeHead next) {
         return new Unsettled(
-                key, cluster, line, begunMillis, windowSeconds, build, command, content, isOneRequest, next);
+                key,
+                cluster,
+                line,
+                begunMillis,
+                windowSeconds,
+                build,
+                command,
+                content,
+                isOneRequest,
+                next,
+                isFollowed);
     }
 
     Unsettled inOneRequest() {
-        return new Unsettled(key, cluster, line, begunMillis, windowSeconds, build, command, content, true, head);
+        return new Unsettled(
+                key, cluster, line, begunMillis, windowSeconds, build, command, content, true, head, isFollowed);
+    }
+
+    /** This record, once a later upload that doesn't supersede it is known to be committed. */
+    Unsettled after(Unsettled later) {
+        return content != null && command.origin() == null && later.command.origin() == null
+                ? new Unsettled(
+                        key,
+                        cluster,
+                        line,
+                        begunMillis,
+                        windowSeconds,
+                        build,
+                        command,
+                        content,
+                        isOneRequest,
+                        head,
+                        true)
+                : this;
+    }
+
+    /** Whether a run with these very bytes may be a job's next upload, as when a value changes back, and no rerun. */
+    boolean mayPrecede(Command run) {
+        return !command.hasOriginOf(run) || Boolean.TRUE.equals(isFollowed);
     }
 
     Instant begun() {

@@ -282,7 +282,9 @@ public final class UploadCommand extends TableCommand {
     private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) throws IOException {
         long tookNanos = System.nanoTime() - startNanos;
         requireNoSuccessor(table, bookmark, result.version());
-        if (bookmark.isRetry()) {
+        if (bookmark.mayBeNew()) {
+            requireCurrent(table, result.version());
+        } else if (bookmark.isRetry()) {
             remarkIfOutdated(table, result.version());
         }
         output.result(result.json(), () -> describe(table, result, tookNanos));
@@ -314,9 +316,30 @@ public final class UploadCommand extends TableCommand {
         }
     }
 
+    /** A rerun and a new upload of the same bytes come to the same only while no other upload has followed the first. */
+    private static void requireCurrent(Table table, long version) {
+        try {
+            if (isLastUpload(table, version)) {
+                return;
+            }
+        } catch (AlmanacClientException _) {
+            // Then one may have.
+        }
+        throw new Failure(
+                Exit.OUTCOME_UNKNOWN,
+                "these bytes were committed as version " + version
+                        + " for a run that got no outcome, and another upload"
+                        + " may have followed: see `almanac history`.\nIf this was that run again, nothing is left to do."
+                        + " If it is a new upload, it is not saved: add --restart");
+    }
+
+    private static boolean isLastUpload(Table table, long version) {
+        return infoOf(table).filter(info -> info.replacedAt() <= version).isPresent();
+    }
+
     private void remarkIfOutdated(Table table, long version) {
         try {
-            if (infoOf(table).filter(info -> info.replacedAt() <= version).isEmpty()) {
+            if (!isLastUpload(table, version)) {
                 output.remark("This upload was committed as version " + version + ", and the table was replaced, merged"
                         + " into, restored or dropped since. To load the file again, "
                         + (idempotencyKey.given().isPresent()
