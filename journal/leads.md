@@ -89,7 +89,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | compiler-crash | not tried | No way to replay it is known |
 | closing-that-never-ends | not tried | Read its file only; the wait is bounded |
 | cut-off-node-refuses | within the promises | R22, and docs/run/shards.md. Only read |
-| new-serving-node-gives-503 | not tried | It fits the first use of code under eightfold overload |
+| new-serving-node-gives-503 | partly tried; no bug found | Ran: a node that was just added answered all 2,888 lookups while another was removed. The eightfold overload of the sighting was not tried |
 | gaps-in-a-nodes-bounds | within the promises | Its first half: engine/README.md, "Such a node gets no further copy". Only read. The 503s of 120 files were not tried |
 | misses-counted-as-rows | fixed | By 4d7e65da; its file was out of date, and is corrected. Ran `batchThatIsForwardedFetchesLongColumnNamesOnce` |
 | fixes-without-a-test | not tried | No test was written for the three races |
@@ -125,7 +125,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | journal: an earlier client's `where` | within the promises | Only read. It takes columns `name` and `name:en`, where 96c6bcdd refused the request, so no working program changes. The longest name is the documented reading |
 | client-REPORT: 0.2.0's upload rerun by this build | within the promises | Only read. The changelog says to finish those before the upgrade |
 | client-REPORT: a file between a save and its Undo | open | Ran. r2-client-5; the page now asks |
-| client-REPORT: the old sync beside the new | not tried | Seen by the tester, and plain in the old code. Only an upgrade step covers it; see r2-client-6 |
+| client-REPORT: the old sync beside the new | open | Ran both programs. The old one sent a bucket's object once more, over a merge, but not a URL. old-sync-beside-the-new.md |
 | client-REPORT: JSON Lines isn't asked about; no second-round question without a preview | within the promises | Only read. No export is JSON Lines, and uploads.md says that a cell as exported is untouched. web.md said too much, and is corrected |
 | client-REPORT: a redirect's query | fixed | Ran. sync-redirect-to-another-query |
 | LEADS `recover` 1, a skipped step | fixed | `BackupFolderTest` fails without the fix |
@@ -185,18 +185,20 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | LEADS upgrade: first members after an interrupted change | within the promises | The changelog asks to let changes end first. Run from 0.2.0: after a killed `add`, all rows were there and the verdict was `ok`. After a killed `remove` whose node stayed stopped, the cluster stayed unready, and the status named that node and `--lost`. That cure, and two pointer nodes, were not run |
 | hedging-collapse | not real, as far as one run shows | Run: four shards on three full cores, from a cold start, gave 7.9 million rows and no 503. An unsplit table in the same overload gave 503 for 0.16% of lookups, with batches of up to 2.5 s. That is not traced |
 | RECORDED bug-scripts-unsure: reads-13, backup-1, grow-1, leads-2 | not real | Run: mended copies of all four are RIGHT |
-| Third ops-REPORT 1 and 2: a restart or a rotation of the secret skips a replaced node | not tried | Only read. Both commands now name that node. Nothing compares its settings once it is back |
+| Third ops-REPORT 1 and 2: a restart or a rotation of the secret skips a replaced node | within the promises | Ran, with that node in a folder of its own. Both commands name it and say what to give it. Back with the old secret, it refused lookups and said why, the verdict was `degraded`, and the new file mended it. Back with old settings, it ran on them and the verdict was `ok`: only its `digest` differs. The manual has the operator edit the file on every machine |
 | Third ops-REPORT 4: the serving nodes' trash | fixed | The same class as small-file-stays-in-the-trash.md. Only read |
-| Third ops-REPORT 3, 5 and 6: `join` at such a node, a `Restarting` record that stays, unready nodes restarted unasked | not tried | |
+| Third ops-REPORT 3: `join` at a node that missed a rotation | fixed | Ran. join-takes-a-replaced-admin-token.md. A new folder still gets the settings of the node that is asked |
+| Third ops-REPORT 5: a `Restarting` record that stays | within the promises (O14) | Ran. After an interrupted restart, a table kept its lent second copy. `cluster restart --changed`, which is how to finish one, took it back within 2 s. Nothing takes it back unasked, and the verdict doesn't name it |
+| Third ops-REPORT 6: unready nodes restarted unasked | fixed | Ran: lookups failed at every node for 5 s. restart-stops-an-unready-holder.md. An unready node without loaded copies is still restarted at once, which costs no copy |
 | RECORDED ratis-transport-and-reflection | not real | No fault showed. Read Appender, SyncedAppends and RatisTimers; a missing field fails every start of Ratis, and so the tests. Ran the pointer tests under stalls of up to 12 s, and the checker with six faults on real processes. Loaded upgrades from four builds were run by a tester, and held |
 | A name that never became a table is forgotten one history after its dry run, but a moved copy of those rows can stay for up to another. A purge then gets 404 | not tried | Only read, beside never-a-table-forgets-its-rows |
 | After a forced start onto an older map, a returning store node drops deleted objects which that map names | fixed | Shown on real processes: forced-start-drops-the-last-replica.md |
-| Lookups time out in a recorder's first seconds, with no fault | not tried | Seen in three sets of runs on crowded cores, and never traced |
+| Lookups time out in a recorder's first seconds, with no fault | partly tried; no bug found | Seen in three sets of runs on crowded cores, and never traced. One run of three new nodes on two cores answered its first 1,829 lookups within 0.2 s. That was 8 readers over HTTP, far less than a recorder's load |
 | A damaged rescue with a name of the older form is never deleted. | not tried | A tester read it. No release wrote such a rescue |
 | `OwedDeletions.page` is quadratic | fixed | Read, not measured. A page now begins at an offset in the file |
-| A node with a replaced admin token and no map refuses tenants' lookups too | not tried | A tester read it |
+| A node with a replaced admin token and no map refuses tenants' lookups too | fixed | Ran. old-admin-token-stops-forwarding.md |
 | public: `Content-Encoding` over a `.gz` | within the promises | Ran, with a server that ignores `Accept-Encoding: identity`. One layer of gzip loads. Two layers, or deflate, fail the pass and store nothing. The message for deflate names another cause |
-| client-REPORT: failed lookups beside a frozen node | not tried | Only read Lane, Link and OtherShards, and saw no cause but load. The third tester froze each node without uploads, and no lookup failed |
+| client-REPORT: failed lookups beside a frozen node | partly tried; no bug found | Ran three nodes with every role, one frozen for 15 s, beside 19 uploads. All 5,115 lookups over plain HTTP at the other two were answered, within 0.2 s. The Java client and shards were not tried |
 | RECORDED second-save-misses-its-clash | open | Ran on 0.2.0 and this build. old-note-misses-its-clash |
 | r3 client-REPORT: a failed sync pass takes a later base | open | A test shows it. failed-pass-loses-its-base |
 | r3 client-REPORT: Cancel during "Changing rows back" | fixed | Only read. The button is gone there. No test and no journal file |
