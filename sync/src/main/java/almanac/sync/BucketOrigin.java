@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,8 @@ final class BucketOrigin implements Origin {
     }
 
     @Override
-    public @Nullable Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files) throws IOException {
+    public @Nullable Sight look(String hint, Note note, Consumer<String> beforeBytes, Spool.Batch files)
+            throws IOException {
         Summary known = Summary.parse(note.sent().hint());
         Listing listing = bucket.list();
         Summary now = listing.summary();
@@ -67,11 +69,9 @@ final class BucketOrigin implements Origin {
         if (now.files().equals(Summary.parse(hint).files())) {
             if (note.sent().equals(new Stamp("", hint))) {
                 // A tag of 0.3.0-preview has no digest, and only these objects can still give it.
-                note.keep(
-                        new Seen(listing, Duration.ZERO, /* isMarked= */ true)
-                                .read(files)
-                                .stamp(),
-                        note.sighting());
+                note.keepSent(new Seen(listing, Duration.ZERO, /* isMarked= */ true)
+                        .read(files)
+                        .stamp());
             }
             return null;
         }
@@ -80,7 +80,7 @@ final class BucketOrigin implements Origin {
             throw new Unsettled(doubt + ", or set quiet_seconds");
         }
         requireOneExport(listing);
-        beforeBytes.run();
+        beforeBytes.accept(now.files());
         Duration usualQuiet = now.parts() < known.parts() ? QUIET_IF_FEWER : USUAL_QUIET;
         // One object appears whole or not at all.
         return source.isPrefix()
@@ -95,7 +95,7 @@ final class BucketOrigin implements Origin {
                 .reduce((earlier, later) -> later.parts() > earlier.parts() ? later : earlier)
                 .orElseThrow();
         if (!noted.contains(fullest)) {
-            note.keep(note.sent(), fullest.text());
+            note.keepSighting(fullest.text());
         }
     }
 

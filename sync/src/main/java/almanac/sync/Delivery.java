@@ -26,23 +26,45 @@ final class Delivery {
     private final Labels labels;
     private final @Nullable UploadOptions refusingDuplicates;
     private final UploadOptions given;
+    private final Note note;
     private UploadOptions begun;
 
-    Delivery(Table table, Source source, Labels labels) {
+    /** The table's version when this pass saw the source. */
+    private long seenAt;
+
+    /** The same for the first pass that is known to have seen these files. */
+    private long firstSeenAt;
+
+    Delivery(Table table, Source source, Labels labels, Note note) {
         this.table = table;
         this.merges = source.merges();
         this.labels = labels;
         this.refusingDuplicates = source.refusingDuplicates();
         this.given = source.options();
+        this.note = note;
         this.begun = given;
     }
 
     /** Edits and merges from now on count as newer than the files, however long those take to watch and to read. */
-    void fixBase() {
+    void fixBase(String hint) {
         begun = merges ? table.beginMerge(begun) : table.beginReplace(begun);
+        seenAt = note.presentVersion();
+        firstSeenAt = hint.isEmpty() ? seenAt : note.keepBase(hint, seenAt);
     }
 
-    UploadResult send(Origin.Found found, String tag, String condition) throws IOException {
+    /** Takes over the base of any earlier pass that read these bytes, and leaves it to the next in case this one fails. */
+    void bindBase(Stamp stamp) {
+        firstSeenAt = note.keepBase(stamp, firstSeenAt);
+    }
+
+    /** Whether every pass with this base might be refused so. The cluster itself moves a base past a purge or a replace. */
+    boolean mustGiveUpBase(RefusedException refused) {
+        return refused.problem().detail("unfit_merges").asBoolean(false)
+                || (firstSeenAt < seenAt && refused.code().equals("version_expired"));
+    }
+
+    UploadResult send(Origin.Found found, String tag) throws IOException {
+        String condition = note.condition() + (firstSeenAt < seenAt ? " " + firstSeenAt : "");
         return send(found, begun.source(tag).ifSource(condition));
     }
 

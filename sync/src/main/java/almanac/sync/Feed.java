@@ -88,15 +88,21 @@ final class Feed {
         if (refusal != null && System.nanoTime() - refusal.atNanos >= REFUSAL_LASTS.toNanos()) {
             refusal = null;
         }
-        Delivery delivery = new Delivery(table, source, labels);
+        Delivery delivery = new Delivery(table, source, labels, note);
         Origin.Sight sight =
                 origin.look((refusal == null ? note.sent() : refusal.stamp).hint(), note, delivery::fixBase, files);
         if (sight == null) {
+            if (refusal == null) {
+                note.forgetBases();
+            }
             return nothingNew();
         }
         Stamp glimpsed = sight.stamp();
-        if (glimpsed != null && recognises(glimpsed, note)) {
-            return nothingNew();
+        if (glimpsed != null) {
+            if (recognises(glimpsed, note)) {
+                return nothingNew();
+            }
+            delivery.bindBase(glimpsed);
         }
         watch.awaitStill(source, sight);
         Origin.Found found = sight.read(files);
@@ -106,7 +112,7 @@ final class Feed {
     /** Whether these bytes were sent or refused last. If so it keeps their new hint, so that they aren't read at every pass. */
     private boolean recognises(Stamp stamp, Note note) {
         if (stamp.hasBytesOf(note.sent())) {
-            note.keep(stamp, note.sighting());
+            note.keepSent(stamp);
             refusal = null;
             return true;
         }
@@ -123,12 +129,13 @@ final class Feed {
     }
 
     private Pass send(Delivery delivery, Origin.Found found, Note note) throws IOException {
+        delivery.bindBase(found.stamp());
         try {
             if (found.stamp().hasFilesOf(note.sent()) && !delivery.dependsOnOrder(found)) {
-                note.keep(found.stamp(), note.sighting());
+                note.keepSent(found.stamp());
                 return nothingNew();
             }
-            UploadResult result = delivery.send(found, found.stamp().newTag(address), note.condition());
+            UploadResult result = delivery.send(found, found.stamp().newTag(address));
             return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
             if (isLasting(e)) {
@@ -137,8 +144,12 @@ final class Feed {
                     && !e.code().equals("source_changed")
                     && new Note(table, address).condition().equals(note.condition())) {
                 // No other sync has won. A new try would hide that it takes a later base.
+                if (delivery.mustGiveUpBase(e)) {
+                    note.forgetBases();
+                }
                 return ended(
-                        Result.FAILED, messageOf(e) + " The next pass sends the file again, over whatever came since.");
+                        Result.FAILED,
+                        messageOf(e) + " The next pass sends the file again, over any uploads that it can't keep.");
             }
             throw e;
         }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where a table's files come from. It reports what it sees. {@link Feed} decides whether that is new, and {@link Watch} whether it is still. */
@@ -57,9 +58,10 @@ interface Origin {
     /**
      * Null if the source is as a stamp's hint says, which takes one request to tell.
      *
-     * @param beforeBytes is run before the first byte of a file is read, and before a sight is returned
+     * @param beforeBytes is run before the first byte of a file is read, and before a sight is returned. It gets a hint that only
+     *     these very bytes have at this address, or an empty one
      */
     @Nullable
-    Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files)
+    Sight look(String hint, Note note, Consumer<String> beforeBytes, Spool.Batch files)
             throws IOException, InterruptedException;
 }

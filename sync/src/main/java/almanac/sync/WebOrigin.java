@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +35,14 @@ final class WebOrigin implements Origin {
     }
 
     @Override
-    public @Nullable Sight look(String hint, Note note, Runnable beforeBytes, Spool.Batch files)
+    public @Nullable Sight look(String hint, Note note, Consumer<String> beforeBytes, Spool.Batch files)
             throws IOException, InterruptedException {
         try (WebFile.Reply reply = file.open(Validators.parse(hint))) {
             if (reply.isKnown()) {
                 return null;
             }
-            beforeBytes.run();
+            Validators trusted = trustedIn(reply);
+            beforeBytes.accept(trusted.equals(Validators.NONE) ? "" : trusted.text());
             if (Duration.ZERO.equals(source.quiet())) {
                 Found only = keep(reply, files);
                 return new Seen(only.stamp(), only);
@@ -108,9 +110,13 @@ final class WebOrigin implements Origin {
     }
 
     private static Stamp stampOf(WebFile.Reply reply, OutputStream copy) throws IOException, InterruptedException {
+        return new Stamp(reply.copyTo(copy), trustedIn(reply).text());
+    }
+
+    private static Validators trustedIn(WebFile.Reply reply) {
         boolean isYoung =
                 reply.age().filter(age -> age.abs().compareTo(SETTLED) < 0).isPresent();
-        return new Stamp(reply.copyTo(copy), (isYoung ? Validators.NONE : reply.validators()).text());
+        return isYoung ? Validators.NONE : reply.validators();
     }
 
     /** A redirect may lead from {@code latest} to a file's name, or from that to a digest. */

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** {@code almanac sync}. Most passes are made by a new instance, as after a kill. */
@@ -187,7 +188,6 @@ class SyncTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("failed-pass-loses-its-base")
     void mergeThatIsSavedDuringAPassThatFailsStays() {
         publish(A);
         pass(url());
@@ -198,6 +198,137 @@ class SyncTest extends ApiContract {
         });
         assertThat(List.of(pass(url()), pass(url()))).containsExactly(Result.FAILED, Result.UPLOADED);
         assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,false"})
+    void baseOutlastsManyFailedPassesWhateverTheValidators(boolean hasTag, boolean isTouched) {
+        loadAThenPublish(B);
+        for (String key : List.of("a", "c")) {
+            validators = hasTag ? Map.of("ETag", isTouched ? key : "same") : Map.of();
+            failAfter(() -> mergeRow(key + ",9"));
+        }
+        assertNextPassLeaves("a,9", "b,2", "c,9");
+    }
+
+    @Test
+    void mergeThatIsSavedDuringAFirstDownloadThatIsCutStays() {
+        loadAThenPublish(B);
+        cutFirstDownloadAfterAMerge();
+        assertNextPassLeaves("a,9", "b,2");
+    }
+
+    /** Nothing tells this from the next test's second case, since the byte that was cut off may have been another. */
+    @Test
+    @KnownBug("failed-pass-loses-its-base")
+    void mergeDuringACutFirstDownloadStaysThoughTheServerHasNoValidators() {
+        loadAThenPublish(B);
+        validators = Map.of();
+        cutFirstDownloadAfterAMerge();
+        assertNextPassLeaves("a,9", "b,2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newerFileDoesNotTakeTheBaseOfACutDownloadThatBeganAlike(boolean hasTag) {
+        loadAThenPublish(B);
+        validators = hasTag ? Map.of("ETag", "older") : Map.of();
+        cutFirstDownloadAfterAMerge();
+        served = (new String(served, UTF_8) + "c,3\n").getBytes(UTF_8);
+        validators = hasTag ? Map.of("ETag", "newer") : Map.of();
+        assertNextPassLeaves("a,2", "b,2", "c,3");
+    }
+
+    @Test
+    void newerBytesUnderTheSameTagDoNotTakeAFailedPassesBase() {
+        loadAThenPublish(B);
+        failAfter(() -> mergeRow("a,9"));
+        served = C.getBytes(UTF_8);
+        assertNextPassLeaves("a,3", "b,3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {A, C + "a,twice\n"})
+    void fileThatComesBackAfterAnotherWasSeenTakesANewBase(String between) {
+        loadAThenPublish(B);
+        failAfter(() -> mergeRow("a,9"));
+        publish(between);
+        assertThat(pass(url())).isNotEqualTo(Result.UPLOADED);
+        publish(B);
+        assertNextPassLeaves("a,2", "b,2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"replace,edit,7", "replace,file,2", "merge,edit,7", "merge,file,2"})
+    void editsMeetTheFileAsTheyWouldHaveInThePassThatFailed(String mode, String onClash, String earlier) {
+        loadAThenPublish(B);
+        http.put(table + "/rows/a", "{'price':'7'}").ok();
+        failAfter(() -> http.put(table + "/rows/b", "{'price':'9'}").ok());
+        assertThat(sync(url(), ",'options':{'mode':'%s','on_clash':'%s'}".formatted(mode, onClash))
+                        .once())
+                .isTrue();
+        assertThat(rows()).containsExactly("a," + earlier, "b,9");
+    }
+
+    @Test
+    void fileThatWasRefusedForAClashKeepsItsBase() {
+        loadAThenPublish(B);
+        http.put(table + "/rows/b", "{'price':'7'}").ok();
+        meanwhile.add(() -> mergeRow("a,9"));
+        assertThat(sync(url(), ",'options':{'on_clash':'refuse'}").once()).isFalse();
+        assertNextPassLeaves("a,9", "b,7");
+    }
+
+    @Test
+    void instanceThatOvertakesAnotherTakesItsBase() {
+        loadAThenPublish(B);
+        meanwhile.add(() -> {
+            mergeRow("a,9");
+            assertNextPassLeaves("a,9", "b,2");
+        });
+        assertThat(pass(url())).isEqualTo(Result.UNCHANGED);
+    }
+
+    @Test
+    void baseThatAnotherInstanceNotesDuringAPassIsTakenToo() {
+        loadAThenPublish(B);
+        afterReply = () -> failAfter(() -> mergeRow("a,9"));
+        assertNextPassLeaves("a,9", "b,2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"purge", "replace"})
+    void baseMovesOnlyAsFarAsAPurgeOrAPersonsReplace(String write) {
+        loadAThenPublish(B);
+        meanwhile.add(() -> {
+            http.post(table + "/" + write, write.equals("purge") ? "" : C).ok();
+            mergeRow("a,9");
+        });
+        watched = _ -> http.put(table + "/rows/e", "{'price':'7'}").ok();
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+        assertNextPassLeaves("a,9", "b,2", "e,7");
+    }
+
+    @Test
+    @KnownBug("r3-vclient-1")
+    void mergeThatAPurgeFollowsDuringAPassStays() {
+        loadAThenPublish(B);
+        meanwhile.add(() -> {
+            mergeRow("a,9");
+            http.post(table + "/purge", "").ok();
+        });
+        pass(url());
+        pass(url());
+        assertThat(rows()).containsExactly("a,9", "b,2");
+    }
+
+    @Test
+    void mergeThatDoesNotFitTheFileCostsOnlyOnePass() {
+        loadAThenPublish("sku,price,unit\na,2,each\nb,2,each\n");
+        failAfter(() -> mergeRow("a,9"));
+        Sync widening = sync(url(), ",'options':{'allow_schema_change':true}");
+        assertThat(List.of(widening.once(), widening.once())).containsExactly(false, true);
+        assertThat(rows()).contains("b,2,each");
     }
 
     @Test
@@ -511,6 +642,39 @@ class SyncTest extends ApiContract {
                 exchange.getResponseBody().flush();
             }
         }
+    }
+
+    private void loadAThenPublish(String file) {
+        publish(A);
+        pass(url());
+        publish(file);
+    }
+
+    private void mergeRow(String row) {
+        http.post(table + "/merge", "sku,price\n" + row + "\n").ok();
+    }
+
+    private void failAfter(Runnable write) {
+        meanwhile.add(() -> {
+            write.run();
+            throw new IllegalStateException("the spool's disk has failed");
+        });
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+    }
+
+    private void cutFirstDownloadAfterAMerge() {
+        // More than the sockets hold, so the reading has begun once it is written.
+        served = (B + "\n".repeat(24 << 20)).getBytes(UTF_8);
+        midway = () -> {
+            mergeRow("a,9");
+            throw new IllegalStateException("the web server has died");
+        };
+        assertThat(pass(url())).isEqualTo(Result.FAILED);
+    }
+
+    private void assertNextPassLeaves(String... rows) {
+        assertThat(pass(url())).as(() -> passes.getLast().message()).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).containsExactly(rows);
     }
 
     private void keepChanging() {

@@ -333,6 +333,24 @@ class SyncWritersTest extends ApiContract {
         assertThat(rows()).contains("merged,1", "k00,102");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mergeDuringAWatchThatIsCutStaysUnlessANewerExportFollows(boolean follows) {
+        replace("", fileOf(1)).ok();
+        export(2);
+        turn = () -> {
+            http.post(table + "/merge", HEADER + "k00,merged\n").ok();
+            throw new IllegalStateException("killed");
+        };
+        assertThat(pass(prefix(), "")).isEqualTo(Result.FAILED);
+        turn = () -> {};
+        if (follows) {
+            export(3);
+        }
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertThat(rows()).containsAll(follows ? List.of("k00,103", "k01,103") : List.of("k00,merged", "k01,102"));
+    }
+
     @Test
     void partThatIsCutToNothingBesideItsMarkerIsNotLeftOut() throws InterruptedException {
         export(1);

@@ -19,6 +19,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
+import almanac.engine.protocol.RuleOptions;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
@@ -36,6 +37,7 @@ import almanac.format.keyed.Run;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Deliveries;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
@@ -171,13 +173,23 @@ final class UploadOperations {
         return replaceBase(upload, work, file.digest());
     }
 
-    /** An attempt that was cut short has bound its base to the key, whichever way the file comes next. */
+    /** An attempt that was cut short has bound its base to the key, whichever way the file comes next. A sync names that of its failed pass. */
     private long baseFor(Upload asked, @Nullable Remembered earlier) {
-        return earlier != null
+        long own = earlier != null
                         && earlier.outcome() instanceof Outcome.Opened cutShort
                         && asked.kind() != Upload.Kind.COLUMNS
                 ? cutShort.base()
                 : table.version();
+        RuleOptions rule = asked.options().ruleOptions();
+        Long firstSeenAt = Deliveries.firstSeenAt(rule.ifSource(), rule.source());
+        return firstSeenAt == null ? own : Math.min(own, Math.max(firstSeenAt, earliestBase()));
+    }
+
+    /** An upload from any earlier version may be refused, whatever its file. */
+    private long earliestBase() {
+        return Math.max(
+                Math.max(table.lineage().wholeAt(), table.snapshot().purgedThrough()),
+                Math.max(table.lineage().trail().forgottenThrough(), history.oldestVersion(table)));
     }
 
     private Upload opened(Upload asked, long version) {

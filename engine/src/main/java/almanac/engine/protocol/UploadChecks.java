@@ -219,12 +219,13 @@ public final class UploadChecks {
 
     private AlmanacException misfit(Table current, String why) {
         return conflict(
-                current,
-                "Merges after version " + base + " " + why
-                        + (isUndo()
-                                ? ", and don't fit the file that would come back. To give them up, restore version "
-                                        + (base - 1) + "."
-                                : ", and don't fit this file. Pause them while the columns change, and send the file again."));
+                        current,
+                        "Merges after version " + base + " " + why
+                                + (isUndo()
+                                        ? ", and don't fit the file that would come back. To give them up, restore version "
+                                                + (base - 1) + "."
+                                        : ", and don't fit this file. Pause them while the columns change, and send the file again."))
+                .with("unfit_merges", true);
     }
 
     /** For a file that was exported with so many rows, and now lacks some of them. */

@@ -2,6 +2,8 @@ package almanac.format.snapshot;
 
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,31 @@ public record Deliveries(String source, String syncNote, long replacedMillis, lo
     /** As every release's sync writes them: a UUID, a digest of the source's address, and more. */
     private static final Pattern TAG_OF_SYNC = Pattern.compile("[0-9a-f-]{36} [0-9a-f]{32} [0-9a-f]{32}[ :].*");
 
-    private static final String OF_NOTE = "sync_note:";
+    /** A sync's {@code if_source}: the first word of its note, and maybe {@link #firstSeenAt}. */
+    private static final Pattern CONDITION_OF_SYNC = Pattern.compile("sync_note:(\\S*)(?: (\\d{1,18}))?");
 
     /**
      * Whether an upload with that tag finds its {@code if_source}. A sync names the first word of its note instead of the table's tag,
      * which others may change, and change back.
      */
     public boolean meets(String wanted, @Nullable String tag) {
-        return wanted.startsWith(OF_NOTE)
-                        && tag != null
-                        && TAG_OF_SYNC.matcher(tag).matches()
-                ? wanted.equals(OF_NOTE + syncNote.split(" ", 2)[0])
-                : wanted.equals(source);
+        MatchResult ofSync = conditionOfSync(wanted, tag);
+        return ofSync != null ? syncNote.split(" ", 2)[0].equals(ofSync.group(1)) : wanted.equals(source);
+    }
+
+    /** For a sync's upload, the version at which an earlier pass saw the same file. Otherwise null. */
+    public static @Nullable Long firstSeenAt(@Nullable String wanted, @Nullable String tag) {
+        MatchResult ofSync = conditionOfSync(wanted, tag);
+        String version = ofSync == null ? null : ofSync.group(2);
+        return version == null ? null : Long.valueOf(version);
+    }
+
+    private static @Nullable MatchResult conditionOfSync(@Nullable String wanted, @Nullable String tag) {
+        if (wanted == null || tag == null || !TAG_OF_SYNC.matcher(tag).matches()) {
+            return null;
+        }
+        Matcher condition = CONDITION_OF_SYNC.matcher(wanted);
+        return condition.matches() ? condition : null;
     }
 
     public Deliveries from(String tag) {
