@@ -24,13 +24,21 @@ The client treats that like `digest_mismatch`: if another attempt is unsettled, 
 A later model gave `broken_body` to a retry whose gzip can't be unzipped and that has no digest. The Java client now takes a 422 for the retry of a stream, which has no checksum, as an unknown outcome.
 
 What stays open is a plain body without a digest, from another HTTP client. It gets 422, since it is the very request of somebody who uses the key for another file, and that must be refused.
-So no fix is possible: any other answer to those bytes would break the promise of 422, or confirm a file that was never stored.
+No fix can change that status. A flipped bit can turn the price 2 into 3, and a second file can differ from the first in just that price.
+
+| Way | Why not |
+|---|---|
+| Give the first outcome to a body of the same length, or one that differs by a few bits | It confirms the second file, which was never stored |
+| Answer with 5xx or `broken_body` | It breaks the promise of 422, and the second file's sender retries for ever |
+| Require a digest | It refuses the plain `curl` that the manual accepts |
+
+What can be true for both senders is to say what the key did. So a model gave that 422 a `committed_version`, and a message that the file is saved if this was a retry. A client that reads only the status is still misled.
 
 ## Cost
 
-One more field in an error. A file that is really broken zstd, and whose first reply is lost, ends as unknown and not as refused.
+Two more fields in errors. A file that is really broken zstd, and whose first reply is lost, ends as unknown and not as refused.
 
 ## Test
 
-`GuardHeadersTest.damagedRetryOfACommittedFileIsNotTakenForAnotherFile` and `retryThatCannotBeUnzippedSaysThatItsBodyIsBroken`, and `RetriesTest.retryThatCannotBeUnzippedLeavesTheOutcomeUnknown`. All failed before the fix.
+`GuardHeadersTest.damagedRetryOfACommittedFileIsNotTakenForAnotherFile` and `retryThatCannotBeUnzippedSaysThatItsBodyIsBroken`, and `RetriesTest.retryThatCannotBeUnzippedLeavesTheOutcomeUnknown`. All failed before the fix, as did `damagedRetryOfAPlainFileLearnsTheVersionOfItsKey`.
 `GuardHeadersTest.damagedRetryOfAPlainFileWithoutADigestIsNotCalledRefused` is expected to fail.

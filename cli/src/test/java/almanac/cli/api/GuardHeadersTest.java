@@ -89,6 +89,17 @@ class GuardHeadersTest extends ApiContract {
     }
 
     @Test
+    void damagedRetryOfAPlainFileLearnsTheVersionOfItsKey() {
+        byte[] file = manyRows(30).getBytes(UTF_8);
+        for (String verb : List.of("/replace", "/merge")) {
+            Http keyed = http.with("Idempotency-Key", verb);
+            long version = keyed.send("POST", table + verb, file).version();
+            Http.Reply retry = keyed.send("POST", table + verb, flipped(file));
+            assertHas(retry.json().path("error"), "{'committed_version':" + version + "}");
+        }
+    }
+
+    @Test
     @KnownBug("damaged-retry-of-a-committed-file")
     void damagedRetryOfAPlainFileWithoutADigestIsNotCalledRefused() {
         byte[] file = manyRows(30).getBytes(UTF_8);

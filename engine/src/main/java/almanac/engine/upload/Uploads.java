@@ -99,7 +99,7 @@ public final class Uploads {
                 }
             });
             if (end.upload() != draft.id() && isOfAnotherFile(end, intake, counted)) {
-                throw Request.keyReused();
+                throw keyOfAnotherFile(end);
             }
         } catch (AlmanacException e) {
             throw draft.bindsKey() ? NodeLimit.toldTo(caller, e) : e;
@@ -273,6 +273,19 @@ public final class Uploads {
 
     private static boolean hasSeenAll(Outcome.Ended end) {
         return end.read() != null && end.read().rest() == Outcome.BytesRead.Rest.NONE;
+    }
+
+    /** A retry that was damaged on its way looks just like another file, so its sender must learn that the first is saved. */
+    private static AlmanacException keyOfAnotherFile(Outcome.Ended end) {
+        if (end.state() != Upload.State.COMMITTED) {
+            return Request.keyReused();
+        }
+        long version = end.orThrow().version();
+        return ErrorCode.IDEMPOTENCY_KEY_REUSED
+                .because(
+                        "This Idempotency-Key has committed a file with other bytes, as version " + version
+                                + ". If this is a retry that was damaged on its way, the file is saved. Otherwise use a new key for each write.")
+                .with("committed_version", version);
     }
 
     /** A file that can't be parsed has no digest. Only its bytes can show that it is the earlier one. */
