@@ -15,21 +15,38 @@ Another tester showed it within one pass, which exited with 0 (r3-vclient-1). A 
 
 ## Cause
 
-Each pass is a new upload, with a base of its own.
+Each pass was a new upload, with a base of its own.
 
 ## Fix
 
-It is only narrowed. A pass tries again only if another sync has won. Otherwise it fails, and says that the next one will send the file over whatever came since. The cluster can keep no merge in those two cases.
+A model fixed the first case, and any other in which the source is known to be the same and the cluster can keep the merge.
 
-To keep the base in memory helps neither a killed process nor `--once`. The note would have to hold the upload's key, beside what the source held then.
-But a first download that was cut has no digest, and an old base over newer bytes lets stale merges win, as in [r1-vsync-5](r1-vsync-5.md). Two processes would also share one key, and abort each other's parts.
+Before a pass reads a byte, it notes the table's version in the `sync_note`, under a digest of the source's validators or listing. Once it has read all bytes, it notes that version under their digest instead.
+A later pass that finds the same state names the version in its `if_source`, and the committer makes it the base. That base is not a declared one, so earlier edits stand.
+Other bytes never get it, which avoids [r1-vsync-5](r1-vsync-5.md). A pass that sees another state drops the old one.
 
-A merge that comes between the writing of a source and the next pass is replaced in the same way, as by any upload.
+The note holds a version and not the upload's key, since a refusal binds a key, and two processes would abort each other's parts.
+No sync is stuck on its base. The committer moves it past a purge, a replace and the history's end, and the sync gives it up when a merge doesn't fit.
+
+These cases stay open:
+
+| Case | Why |
+|---|---|
+| A cut first download from a server without validators, or of a file under 2 s old, whose validators prove nothing | The bytes that never came may have been others. The next pass sees the same whether the file is older than the merge or newer, and a newer file must win |
+| A purge follows the merge (r3-vclient-1), or a replace does, or the merge leaves the history | Each erases the record of which keys were merged. A purge must. The only way to keep the merge is never to load the file |
+| The merge doesn't fit the file's columns (r3-vclient-1) | The rule promises 409 for that base. Again the merge stays only if the file is never loaded |
+| The table is made by a merge during a first pass | There was no table to hold a note, and the sync keeps nothing. Making the table first would show lookups an empty one |
+
+A merge that comes between the writing of a source and the first pass that sees it is replaced, as by any upload.
 
 ## Cost
 
-None.
+A changed source costs one more read of the table and up to two writes of its note, which make no version. After a kill, a merge that doesn't fit the file now fails one pass, where it was replaced in silence.
+The note and a sync's `if_source` each have one more part, and the refusal for such merges has `unfit_merges`.
 
 ## Test
 
-`SyncTest.mergeThatIsSavedDuringAPassThatFailsStays` is expected to fail. `passFailsIfAMergeSinceItsBaseDoesNotFitTheFile` holds the rest.
+In `SyncTest`, `mergeThatIsSavedDuringAPassThatFailsStays` and the tests after it, and `SyncWritersTest.mergeDuringAWatchThatIsCutStaysUnlessANewerExportFollows`. Those that keep a merge failed when no pass named an earlier base.
+On real processes, the merge stayed after `kill -9` in the first and in the second download, and with two syncs at once. A newer file won, and a base beyond the history held nothing up.
+
+`mergeDuringACutFirstDownloadStaysThoughTheServerHasNoValidators` and `mergeThatAPurgeFollowsDuringAPassStays` are expected to fail.

@@ -26,13 +26,14 @@ These cases no longer load:
 
 What stays open takes all of these: no pass listed the prefix between the marker's writing and the deletion; neither the marker nor the names tell of the missing file; and the deletion stops for longer than the watch, before the marker.
 
-No fix can tell that case. Job A writes parts 0 to 2 and an empty marker. Job B writes the same, and part 3, which its next run deletes before it dies. S3 keeps no trace of a deleted object in a bucket without versions, so both give the same listing, tags, times and bytes. The manual promises to load A.
+No fix can tell that case. Job A writes parts 0 to 2 and an empty marker. Job B writes the same, and part 3, which its next run deletes before it dies. S3 keeps no trace of a deleted object in a bucket without versions, so both give the same listing, tags, times and bytes. A model ran both on SeaweedFS, where even the list of versions had the same keys for both. The manual promises to load A.
 
 | Way | Why not |
 |---|---|
 | Refuse any export with fewer files, or with fewer files and rows | It refuses A for good, and a first load has nothing to compare with. A table's `max_removed_percent` does this for those who want it |
-| Refuse gaps in the numbers | Spark writes no file for an empty partition, except the first |
-| Ask for the bucket's delete markers | Only a bucket with versions has them, and it takes another right. Not built |
+| Refuse gaps in the numbers | Spark writes no file for an empty partition, except the first. And job B leaves no gap |
+| Ask for the bucket's delete markers | Only a bucket with versions has them. There they tell B from A, but not from a job that deletes a surplus part after its marker, which makes the same requests as B. That export loads now unless a pass saw the part, and would wait for good, as in r2-client-8 |
+| Look for a checksum file such as `.part-3.csv.crc` without its part | Neither job writes any, and a job that overwrites a larger export may leave old ones |
 | Watch for longer | A dead job never goes on |
 
 ## Cost
