@@ -6,6 +6,8 @@ import almanac.client.Query;
 import almanac.client.TableName;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
@@ -38,7 +40,7 @@ public final class Enrich {
             System.exit(2);
         }
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        Writer out = new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8));
+        Writer out = new BufferedWriter(new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8));
         try (Almanac almanac = Almanac.connect(arguments[0], token)) {
             // This stream would rather wait, as it may at a slow start, than pass events on bare.
             Lookups lookups = almanac.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofSeconds(20)));

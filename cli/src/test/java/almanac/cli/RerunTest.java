@@ -138,6 +138,17 @@ class RerunTest {
     }
 
     @Test
+    @KnownBug("pipe-cut-in-its-last-cell")
+    void aPipeThatIsCutInItsLastCellIsNotSavedThoughItsRowsAreCounted() throws Exception {
+        Table table = cluster.client().table("acme", "cut-counted");
+        table.replace(Csv.of("sku,note\nk1,1200\n"));
+
+        upload(table.name() + " - --expect-rows 1 < <(printf 'sku,note\\nk1,12'; exit 1)");
+
+        assertThat(table.info().version()).isEqualTo(1);
+    }
+
+    @Test
     void aPipeThatMadeItsTableGetsThatOutcomeUnderItsKey() throws Exception {
         String command = "acme/pipe-made - < <(cat rerun-a.csv) --idempotency-key ";
         assertThat(List.of(versionOf(command + "made"), versionOf(command + "made")))
