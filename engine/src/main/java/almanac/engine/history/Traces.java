@@ -16,9 +16,11 @@ import almanac.format.keyed.Slice;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.Values;
 import almanac.format.rule.Trace;
+import almanac.format.snapshot.Trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -80,7 +82,9 @@ public final class Traces {
 
     /** One run in place of some, without the keys that have no trace after a version. */
     public static Run merge(Node node, List<Run> inputs, KeyHash hash, long version, Supplier<ObjectWriter> objects) {
-        List<Run> runs = inputs.stream().filter(run -> run.newest() > version).toList();
+        List<Run> needed = inputs.stream().filter(run -> run.newest() > version).toList();
+        List<Run> runs = Trail.withoutPieces(needed);
+        LogPieces pieces = new LogPieces(node, Trail.piecesOf(needed), hash, version);
         SliceReader reader = node.slices(hash, Nearby.NONE, Lane.BULK);
         int bits = sliceBits(node, runs);
         int partitionBits =
@@ -98,14 +102,19 @@ public final class Traces {
                         IntStream.range(0, keys.size())
                                 .forEach(index -> records.add(
                                         keys.get(index),
-                                        traces.get(index).loggedAfter(version).encode()));
+                                        pieces.cut(keys.get(index), traces.get(index))
+                                                .encode()));
                         return true;
                     });
                 }
                 output.add(partition.index(), records);
             });
         }
-        return output.finish();
+        Run traces = output.finish();
+        Function<Key, Trace> again =
+                key -> of(node, reader, runs, new Slice(bits, KeyHash.partition(key.hash(), bits)), List.of(key))
+                        .getFirst();
+        return Trail.join(traces, pieces.write(again, objects));
     }
 
     /** Their slices are small, since each key becomes a few objects. */

@@ -24,6 +24,7 @@ import almanac.format.rule.Terms;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import almanac.format.snapshot.Trail;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -87,8 +88,11 @@ final class LaterMerges {
                 Traces.sliceBits(node, read),
                 Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / AT_ONCE));
-        long heldBytes =
-                Workspace.PARTITION_COPIES * (bytes >> partitionBits) + Traces.HEAP_FACTOR * (Run.bytes(read) >> bits);
+        boolean readsPieces =
+                isUndo && !Trail.piecesOf(table.lineage().trail().runs()).isEmpty();
+        long heldBytes = (readsPieces ? node.sizes().sliceBytes() : 0)
+                + Workspace.PARTITION_COPIES * (bytes >> partitionBits)
+                + Traces.HEAP_FACTOR * (Run.bytes(read) >> bits);
         Supplier<RunWriter> writers = () -> new RunWriter(node, objects, table.hash(), partitionBits);
         Output<RunWriter> runs =
                 new Output<>(writers.get().ofDifference(true), writers.get(), writers.get(), writers.get());

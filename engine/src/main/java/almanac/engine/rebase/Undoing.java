@@ -2,22 +2,28 @@ package almanac.engine.rebase;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.history.LogPieces;
 import almanac.engine.node.Node;
+import almanac.format.cells.Key;
 import almanac.format.cells.Row;
 import almanac.format.keyed.Entry;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.Values;
+import almanac.format.rule.MergeLog;
 import almanac.format.rule.Notes;
 import almanac.format.rule.Replay;
 import almanac.format.rule.Terms;
 import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +89,9 @@ final class Undoing {
         List<byte @Nullable []> rows =
                 keys.rowsIn(file.withDifferences(Overlaid.beneath(file.differences(), overlaid.differences())));
         Replay replay = new Replay(replacement.schema(), replacement.presumed(), terms, sources);
+        Map<Key, Replay.State> soFar = resumable(keys, traces, replay);
+        List<Replay.OfKey> replays = new ArrayList<>();
+        List<Integer> unfinished = new ArrayList<>();
         node.compute(() -> {
             for (int index = 0; index < positions.length; index++) {
                 Replay.State restored = new Replay.State(
@@ -91,13 +100,53 @@ final class Undoing {
                         Row.decode(rows.get(index), tableCells));
                 Value stored = held.get(index);
                 Entry now = stored == null ? Entry.clear(0, tableCells) : stored.entry(tableCells, null);
-                Replay.State left = replay.of(
-                        restored, traces.get(index), now, Row.decode(merged.get(positions[index]), tableCells));
+                Replay.State resumed = soFar.get(keys.list().get(index));
+                replays.add(
+                        resumed == null
+                                ? replay.begin(restored, traces.get(index), now)
+                                : replay.resume(resumed, overlaid.through(), traces.get(index), now));
+                if (replays.getLast().awaited() != null) {
+                    unfinished.add(index);
+                }
+            }
+            return true;
+        });
+        unfinished.forEach(index -> meetPieces(keys, keys.list().get(index), replays.get(index)));
+        node.compute(() -> {
+            for (int index = 0; index < positions.length; index++) {
+                Replay.State left = replays.get(index).result(Row.decode(merged.get(positions[index]), tableCells));
                 out.entries().add(keys.list().get(index), left.entry());
                 out.notes().add(keys.list().get(index), requireNonNull(left.notes()));
             }
             return true;
         });
+    }
+
+    /** What the earlier rounds left of the keys with long logs. Edits wait for the last round, so it must not read those again. */
+    private Map<Key, Replay.State> resumable(SomeKeys all, List<Trace> traces, Replay replay) {
+        SomeKeys keys = all.where(index ->
+                traces.get(index).log().hasPieces() && replay.canResume(traces.get(index), overlaid.through()));
+        Values entries = keys.find(Run.layers(replacement.carried()));
+        Values notes = keys.find(Run.layers(replacement.notes()));
+        List<byte @Nullable []> rows = keys.rowsIn(replacement.file());
+        return IntStream.range(0, rows.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        keys.list()::get,
+                        index -> new Replay.State(
+                                requireNonNull(entries.get(index)),
+                                notes.get(index),
+                                Row.decode(rows.get(index), tableCells))));
+    }
+
+    private void meetPieces(SomeKeys keys, Key key, Replay.OfKey replay) {
+        for (MergeLog.Piece next = replay.awaited(); next != null; next = replay.awaited()) {
+            Trace piece = LogPieces.read(node, keys.table(), key, next, keys.lane());
+            node.compute(() -> {
+                replay.take(piece);
+                return true;
+            });
+        }
     }
 
     /** How many of them a purge had taken out of the file that comes back. */

@@ -13,11 +13,13 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
+import almanac.format.keyed.Layer;
 import almanac.format.snapshot.Table;
-import almanac.reference.KnownBug;
+import almanac.format.snapshot.Trail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -302,13 +304,12 @@ class FeedsTest {
     }
 
     @Test
-    @KnownBug("undo-leaves-a-settled-edit")
     void undoBringsBackAnEditHoweverLargeItsRowsMergesAre() {
         assertThat(valueAfterUndoAmidMerges(300_000)).isEqualTo("9");
     }
 
     @Test
-    void undoBringsBackAnEditWhileItsRowsMergesFitTheLog() {
+    void undoBringsBackAnEditWhoseUndoneMergeIsAmidAPieceOfTheLog() {
         assertThat(valueAfterUndoAmidMerges(30_000)).isEqualTo("9");
     }
 
@@ -411,6 +412,32 @@ class FeedsTest {
             assertThat(table.lineage().trail().runs())
                     .isNotEmpty()
                     .allMatch(run -> run.inserts().rows() == 1);
+        });
+    }
+
+    @Test
+    void trailForgetsThePiecesThatNoUndoCanAskFor() {
+        Scene.large(scene -> {
+            scene.replace("", file(3, "1"));
+            scene.patch("k0", "a=mine");
+            Supplier<List<Layer>> pieces =
+                    () -> Trail.piecesOf(scene.call(engine -> engine.tables().describe(TABLE))
+                            .table()
+                            .lineage()
+                            .trail()
+                            .runs());
+            IntStream.range(0, 20).forEach(value -> scene.replace(MERGE, "id,a", "k0," + value));
+            assertThat(pieces.get()).isNotEmpty();
+
+            for (int merge = 0; merge < 12; merge++) {
+                scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS / 2);
+                scene.replace(
+                        MERGE,
+                        Stream.concat(Stream.of("id,a"), IntStream.range(0, 200).mapToObj(key -> "other" + key + ",1"))
+                                .toArray(String[]::new));
+            }
+
+            assertThat(pieces.get()).isEmpty();
         });
     }
 

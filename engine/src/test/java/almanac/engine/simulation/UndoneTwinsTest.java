@@ -2,10 +2,13 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
 import almanac.reference.Seeds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,11 +17,21 @@ import org.junit.jupiter.api.Test;
 /** A table whose wrong upload is undone equals a twin that never got it. That takes no model of the undo. */
 class UndoneTwinsTest {
     private static final String MERGE = "mode=merge";
+    private static final String FEED = MERGE + "&delete_column=gone&allow_shrink=true";
     private static final int KEYS = 40;
 
     @Test
     void undoLeavesWhatTheMergesAloneWouldHave() {
         Seeds.fixed(0, 11).andFresh(4).play(seed -> assertThat(play(seed, true)).isEqualTo(play(seed, false)));
+    }
+
+    @Test
+    void soItDoesWithLongLogsAndMergesThatComeWhileItRuns() {
+        Seeds.fixed(0, 5).andFresh(2).play(seed -> {
+            List<String[]> merges = new ArrayList<>();
+            List<Object> undone = playBesideAFeed(seed, merges);
+            assertThat(undone).isEqualTo(playBesideAFeed(seed, merges));
+        });
     }
 
     @Test
@@ -57,7 +70,6 @@ class UndoneTwinsTest {
         });
     }
 
-    /** The rows and the held edits, and again after a last merge, which shows what is remembered of agreements. */
     private static List<Object> play(long seed, boolean hasWrongUpload) {
         Dice dice = new Dice(seed);
         List<Object> seen = new ArrayList<>();
@@ -84,16 +96,67 @@ class UndoneTwinsTest {
                         scene.undo(wrong);
                     }
 
-                    for (int look = 0; look < 2; look++) {
-                        seen.add(scene.rows());
-                        seen.add(table.held(false).stream()
-                                .map(edit -> edit.key())
-                                .sorted()
-                                .toList());
-                        seen.add(table.clashing());
-                        merge(scene, dice);
-                    }
+                    seen.addAll(look(scene, dice));
                 });
+        return seen;
+    }
+
+    /** If {@code merges} is empty, it undoes a wrong upload amid a feed, and lists the merges that commit. Else it only sends those. */
+    private static List<Object> playBesideAFeed(long seed, List<String[]> merges) {
+        List<Object> seen = new ArrayList<>();
+        Scene.largeForADay(scene -> {
+            Dice dice = new Dice(seed);
+            scene.replace(
+                    "",
+                    Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",1,1"))
+                            .toArray(String[]::new));
+            keys().forEach(key -> edit(scene, dice, key));
+            if (merges.isEmpty()) {
+                UploadResult wrong = scene.replace(
+                        dice.oneOf("", MERGE),
+                        Stream.concat(Stream.of("id,a,b"), keys().map(key -> key + ",2,2"))
+                                .toArray(String[]::new));
+                IntStream.range(0, 40).forEach(_ -> feed(scene, dice, KEYS, merges));
+                CompletableFuture<Long> undo = scene.outside.spawn(() -> scene.undo(wrong));
+                for (int merge = 0; merge < 40 && !undo.isDone(); merge++) {
+                    feed(scene, dice, 4, merges);
+                }
+                scene.outside.await(undo);
+            } else {
+                merges.forEach(lines -> scene.replace(FEED, lines));
+            }
+            seen.addAll(look(scene, new Dice(seed)));
+        });
+        return seen;
+    }
+
+    /** Its values seldom agree with the edits, so that many of those outlast it. */
+    private static void feed(Scene scene, Dice dice, int rows, List<String[]> committed) {
+        String[] lines = Stream.concat(
+                        Stream.of("id,a,b,gone"),
+                        keys().skip(dice.below(KEYS - rows + 1))
+                                .limit(rows)
+                                .map(key -> key + "," + (dice.chance(0.04) ? 2 : dice.oneOf(1, 3)) + ","
+                                        + dice.oneOf(1, 3, 4) + (dice.chance(0.05) ? ",1" : ",0")))
+                .toArray(String[]::new);
+        try {
+            scene.replace(FEED, lines);
+            committed.add(lines);
+        } catch (AlmanacException overtaken) {
+            assertThat(overtaken.code()).isEqualTo(ErrorCode.CONFLICT);
+        }
+    }
+
+    /** The rows and the held edits, and again after a last merge, which shows what is remembered of agreements. */
+    private static List<Object> look(Scene scene, Dice dice) {
+        ScriptedTable table = new ScriptedTable(scene);
+        List<Object> seen = new ArrayList<>();
+        for (int look = 0; look < 2; look++) {
+            seen.add(scene.rows());
+            seen.add(table.held(false).stream().map(edit -> edit.key()).sorted().toList());
+            seen.add(table.clashing());
+            merge(scene, dice);
+        }
         return seen;
     }
 

@@ -6,6 +6,7 @@ import almanac.format.cells.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The merges that have named a key whose edits an undo may bring back, so that those edits can meet them again.
  *
  * <pre>
- * the number of steps; for each its age, and 0 for a gap; or else 1, its terms, and whether a row follows
+ * the number of steps; for each its age, and 0 for a gap, 2 for a piece; or else 1, its terms, and whether a row follows
  * </pre>
  *
  * @param steps oldest first
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record MergeLog(List<Step> steps) {
     static final MergeLog EMPTY = new MergeLog(List.of());
 
-    /** A long log keeps so much at each of its ends. */
-    private static final int END_BYTES = 512 << 10;
+    private static final int GAP = 0;
+    private static final int MERGE = 1;
+    private static final int PIECE = 2;
 
     /** About what a step takes beside its row. */
     private static final int STEP_BYTES = 24;
@@ -34,14 +36,21 @@ public record MergeLog(List<Step> steps) {
         long version();
     }
 
-    /** Stands for merges up to that version which aren't listed. */
+    /** Stands for merges up to that version which an earlier release didn't log. */
     record Gap(long version) implements Step {}
+
+    /** Stands for the merges after the step before, up to that version. They are stored apart, so that no log outgrows memory. */
+    public record Piece(long version) implements Step {}
 
     /** @param cells as they are stored, or null if it removed the row. Nobody changes them */
     public record Merge(long version, Terms terms, byte @Nullable [] cells) implements Step {
         /** With empty cells for the columns that have been added since. */
         public @Nullable Row row(int cellCount) {
             return cells == null ? null : Row.decode(Arrays.copyOf(cells, cells.length + cellCount), cellCount);
+        }
+
+        private int bytes() {
+            return STEP_BYTES + (cells == null ? 0 : cells.length);
         }
 
         /** Whether it was opened after that one, has its row and options, and settles all that it would. */
@@ -55,11 +64,14 @@ public record MergeLog(List<Step> steps) {
         }
     }
 
+    public boolean hasPieces() {
+        return steps.stream().anyMatch(Piece.class::isInstance);
+    }
+
     /** Those after a version, up to the first gap. */
-    public List<Merge> unbrokenAfter(long version) {
+    List<Step> unbrokenAfter(long version) {
         return after(version).steps.stream()
-                .takeWhile(Merge.class::isInstance)
-                .map(Merge.class::cast)
+                .takeWhile(step -> !(step instanceof Gap))
                 .toList();
     }
 
@@ -83,19 +95,47 @@ public record MergeLog(List<Step> steps) {
                 all.remove(all.size() - END_STEPS - 1);
             }
         }
-        int from = fitting(all);
-        int to = all.size() - fitting(all.reversed());
-        if (from < to) {
-            Gap gap = new Gap(all.get(to - 1).version());
-            all.subList(from, to).clear();
-            all.add(from, gap);
-        }
         return new MergeLog(List.copyOf(all));
+    }
+
+    /**
+     * With pieces of about so many bytes in place of its merges, unless they have fewer. The first and the last step stay, since
+     * a neighbouring run may have logged the same merge.
+     *
+     * @param pieces is given the merges of each new piece
+     */
+    MergeLog cut(int pieceBytes, Consumer<MergeLog> pieces) {
+        List<Step> inner = steps.size() > 2 ? steps.subList(1, steps.size() - 1) : List.of();
+        if (inner.stream()
+                        .mapToLong(step -> step instanceof Merge merge ? merge.bytes() : 0)
+                        .sum()
+                <= pieceBytes) {
+            return this;
+        }
+        List<Step> left = new ArrayList<>(List.of(steps.getFirst()));
+        for (int from = 0; from < inner.size(); ) {
+            int to = from;
+            for (long bytes = 0;
+                    bytes < pieceBytes && to < inner.size() && inner.get(to) instanceof Merge merge;
+                    to++) {
+                bytes += merge.bytes();
+            }
+            if (to == from) {
+                left.add(inner.get(from++));
+            } else {
+                pieces.accept(new MergeLog(inner.subList(from, to)));
+                left.add(new Piece(inner.get(to - 1).version()));
+                from = to;
+            }
+        }
+        left.add(steps.getLast());
+        return new MergeLog(List.copyOf(left));
     }
 
     void encode(Encoder out, long newest) {
         out.list(steps, (step, to) -> {
-            to.number(newest - step.version()).flag(step instanceof Merge);
+            to.number(newest - step.version())
+                    .number(step instanceof Merge ? MERGE : step instanceof Piece ? PIECE : GAP);
             if (step instanceof Merge merge) {
                 merge.terms.encode(to);
                 to.flag(merge.cells != null);
@@ -109,9 +149,11 @@ public record MergeLog(List<Step> steps) {
     static MergeLog decode(Decoder in, long newest) {
         return new MergeLog(in.list(from -> {
             long version = newest - from.number();
-            return from.flag()
-                    ? new Merge(version, Terms.decode(from), from.flag() ? from.bytes() : null)
-                    : new Gap(version);
+            return switch (from.count()) {
+                case MERGE -> new Merge(version, Terms.decode(from), from.flag() ? from.bytes() : null);
+                case PIECE -> new Piece(version);
+                default -> new Gap(version);
+            };
         }));
     }
 
@@ -119,15 +161,5 @@ public record MergeLog(List<Step> steps) {
         return all.size() > 2 * END_STEPS
                 && IntStream.range(all.size() - 2 * END_STEPS, all.size())
                         .allMatch(index -> all.get(index) instanceof Merge merge && merge.repeats(all.get(index - 1)));
-    }
-
-    /** How many of the first steps are kept. */
-    private static int fitting(List<Step> all) {
-        int count = 0;
-        for (long bytes = 0; count < all.size() && (bytes < END_BYTES || count < END_STEPS); count++) {
-            bytes += STEP_BYTES
-                    + (all.get(count) instanceof Merge merge && merge.cells != null ? merge.cells.length : 0);
-        }
-        return count;
     }
 }

@@ -6,6 +6,8 @@ import almanac.format.keyed.Entry;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Value;
 import almanac.format.keyed.ValueAt;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -42,24 +44,78 @@ public final class Replay {
     }
 
     /**
-     * From a gap in the log on, what the merges ended stays so, and the rest meets only their last row.
-     *
      * @param restored the key just before the undone upload
      * @param now its entry in the table, in the table's columns
-     * @param merged its row since the last merge
      */
-    public State of(State restored, Trace trace, Entry now, @Nullable Row merged) {
-        State state = changed(restored, entry -> trace.leftOf(entry, undone, now));
-        List<MergeLog.Merge> merges = trace.log().unbrokenAfter(undone);
-        for (MergeLog.Merge merge : merges) {
-            Row row = merge.row(sources.length);
-            state = meet(state, row == null ? null : row.moved(sources), merge.terms());
+    public OfKey begin(State restored, Trace trace, Entry now) {
+        return new OfKey(changed(restored, entry -> trace.leftOf(entry, undone, now)), undone, trace, now);
+    }
+
+    /**
+     * Whether a replay up to a version has met the key, and would still come to the same. It would not if an edit that took a
+     * restored one's place has ended since.
+     */
+    public boolean canResume(Trace trace, long through) {
+        List<MergeLog.Step> steps = trace.log().unbrokenAfter(undone);
+        return !steps.isEmpty()
+                && steps.getFirst().version() <= through
+                && steps.getLast().version() == trace.mergedAt()
+                && trace.ended().stream().noneMatch(edit -> edit.version() > undone && edit.endedAt() > through);
+    }
+
+    /** Goes on from what {@linkplain #canResume such a replay} left. */
+    public OfKey resume(State soFar, long through, Trace trace, Entry now) {
+        return new OfKey(soFar, through, trace, now);
+    }
+
+    /** One key's replay, which stops for each piece of its log. One thread at a time. */
+    public final class OfKey {
+        private final long after;
+        private final Trace trace;
+        private final Entry now;
+        private final Deque<MergeLog.Step> steps;
+        private State state;
+        private MergeLog.@Nullable Merge last;
+
+        private OfKey(State state, long after, Trace trace, Entry now) {
+            this.state = state;
+            this.after = after;
+            this.trace = trace;
+            this.now = now;
+            steps = new ArrayDeque<>(trace.log().unbrokenAfter(after));
+            advance();
         }
-        MergeLog.Merge last = merges.isEmpty() ? null : merges.getLast();
-        if (last != null && last.version() == trace.mergedAt()) {
-            return state;
+
+        /** The piece that it must {@link #take} to go on, or null at the end. */
+        public MergeLog.@Nullable Piece awaited() {
+            return (MergeLog.Piece) steps.peek();
         }
-        return meet(changed(state, entry -> trace.withoutEnded(entry, undone, last, now)), merged, standing);
+
+        private void advance() {
+            while (steps.peek() instanceof MergeLog.Merge merge) {
+                steps.remove();
+                Row row = merge.row(sources.length);
+                state = meet(state, row == null ? null : row.moved(sources), merge.terms());
+                last = merge;
+            }
+        }
+
+        public void take(Trace piece) {
+            steps.remove();
+            piece.log().unbrokenAfter(after).reversed().forEach(steps::addFirst);
+            advance();
+        }
+
+        /**
+         * At the end. From a gap in the log on, what the merges ended stays so, and the rest meets only their last row.
+         *
+         * @param merged the key's row since the last merge
+         */
+        public State result(@Nullable Row merged) {
+            return (last == null ? after : last.version()) >= trace.mergedAt()
+                    ? state
+                    : meet(changed(state, entry -> trace.withoutEnded(entry, undone, last, now)), merged, standing);
+        }
     }
 
     private State meet(State state, @Nullable Row row, Terms terms) {

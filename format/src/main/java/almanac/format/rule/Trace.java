@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     the number of ended places, and for each its place and flags, its edit's version and the age of its end; then the log
  * </pre>
  *
- * Versions 1 and 2 begin with 0, and have no log.
+ * Versions 1 and 2 begin with 0, and have no log. The log of version 3 has no pieces.
  *
  * @param mergedAt the last merge that named the key, or 0
  * @param ended for each place, the last edit that one of them ended
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
     public static final Trace NONE = new Trace(0, List.of(), MergeLog.EMPTY);
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+    private static final int WITHOUT_PIECES = 3;
 
     /** Stands for the version of the upload that is under way. */
     private static final long PENDING = Long.MAX_VALUE;
@@ -88,6 +90,16 @@ public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
     /** Without the merges up to a version in its log. */
     public Trace loggedAfter(long version) {
         return new Trace(mergedAt, ended, log.after(version));
+    }
+
+    /** With its log {@linkplain MergeLog#cut cut}. Each new piece is a trace with only its merges, and the version of the last. */
+    public Trace cut(int pieceBytes, Consumer<Trace> pieces) {
+        return new Trace(
+                mergedAt,
+                ended,
+                log.cut(
+                        pieceBytes,
+                        piece -> pieces.accept(new Trace(piece.steps().getLast().version(), List.of(), piece))));
     }
 
     /** The last version that ended an edit, or 0. */
@@ -207,8 +219,9 @@ public record Trace(long mergedAt, List<Ended> ended, MergeLog log) {
 
     public static Trace decode(Value stored, Run run) {
         Decoder in = new Decoder(stored.bytes());
-        boolean hasLog = stored.bytes()[0] != 0;
-        in.expectFormat(hasLog ? FORMAT_VERSION : 0, "a trace");
+        int format = stored.bytes()[0];
+        boolean hasLog = format != 0;
+        in.expectFormat(!hasLog || format == WITHOUT_PIECES ? format : FORMAT_VERSION, "a trace");
         long own = in.number();
         long newest = own == 0 ? run.newest() : own;
         long age = in.number();

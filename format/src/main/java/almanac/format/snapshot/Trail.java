@@ -3,6 +3,8 @@ package almanac.format.snapshot;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.keyed.FileRef;
+import almanac.format.keyed.FileSet;
+import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.rule.Trace;
 import java.util.List;
@@ -13,14 +15,31 @@ import java.util.stream.Stream;
  * What the merges and repeats of a {@link Tenure} have done, as a {@link Trace} for each key. It needs no rows: a key that a
  * merge has named has that merge's row in the last file. Copies never read it.
  *
- * @param runs oldest first. A key's traces in them add up
+ * @param runs oldest first. A key's traces in their insert files add up. Their delete files hold the pieces of long logs
  * @param merges how many the table has ever had
  * @param forgottenThrough the traces up to this version may be gone
  */
 public record Trail(List<Run> runs, long merges, long forgottenThrough) {
-    /** The runs that have traces of later versions. */
+    /** The runs that have traces of later versions, without their pieces. So all their keys are the table's. */
     public List<Run> after(long version) {
-        return runs.stream().filter(run -> run.newest() > version).toList();
+        return withoutPieces(forget(version).runs);
+    }
+
+    public static List<Run> withoutPieces(List<Run> runs) {
+        return runs.stream()
+                .map(run -> new Run(run.inserts(), FileSet.EMPTY, run.newest()))
+                .toList();
+    }
+
+    public static List<Layer> piecesOf(List<Run> runs) {
+        return Run.layers(runs.stream()
+                .map(run -> new Run(run.deletes(), FileSet.EMPTY, run.newest()))
+                .toList());
+    }
+
+    /** Neither of the two has delete files. */
+    public static Run join(Run traces, Run pieces) {
+        return new Run(traces.inserts(), pieces.inserts(), traces.newest());
     }
 
     /** Their traces were written before that version was known, and take it from their run. */
@@ -37,7 +56,8 @@ public record Trail(List<Run> runs, long merges, long forgottenThrough) {
     }
 
     Trail forget(long through) {
-        return new Trail(after(through), merges, Math.max(forgottenThrough, through));
+        List<Run> later = runs.stream().filter(run -> run.newest() > through).toList();
+        return new Trail(later, merges, Math.max(forgottenThrough, through));
     }
 
     Trail map(UnaryOperator<FileRef> move) {

@@ -11,6 +11,7 @@ import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
 import almanac.reference.KnownBug;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ class ReplayTest {
     private static final String WIDE = "x".repeat(200_000);
     private static final byte[] SETTLED_BY_OLD_MERGE = {0, 0, 1, 1, 1 << 3 | 2 | 4, 2, 0};
 
+    private final Map<Long, Value> pieces = new HashMap<>();
     private Trace trace = Trace.NONE;
     private long version = UNDONE;
 
@@ -35,7 +37,7 @@ class ReplayTest {
     }
 
     @Test
-    void longLogLosesItsMiddleAndNoEditThatItsFirstMergesClashedWith() {
+    void longLogStaysSmallAndLosesNoEditThatItsMergesClashedWith() {
         for (int merge = 0; merge < 30; merge++) {
             merge("13", WIDE + merge, merge == 0);
         }
@@ -45,21 +47,39 @@ class ReplayTest {
     }
 
     @Test
-    void editThatMergesTookOverInTheGapStaysSettled() {
+    void editThatMergesTookOverInAPieceStaysSettled() {
         for (int merge = 0; merge < 30; merge++) {
-            merge(merge == 10 ? "9" : "13", WIDE + merge, merge == 11);
+            merge(merge < 10 ? "12" : merge == 10 ? "9" : "13", WIDE + merge, merge == 11);
         }
 
         assertThat(priceAfterUndo("13")).isEqualTo("13");
     }
 
     @Test
-    void editWhoseAgreementReachesIntoTheGapComesBack() {
+    void oneOddMergeInAPieceCostsNoEdit() {
+        for (int merge = 0; merge < 30; merge++) {
+            merge(merge == 10 ? "9" : "13", WIDE + merge, merge == 11);
+        }
+
+        assertThat(priceAfterUndo("13")).isEqualTo("9");
+    }
+
+    @Test
+    void editWhoseAgreementReachesIntoAPieceComesBack() {
         for (int merge = 0; merge < 30; merge++) {
             merge(merge <= 10 ? "9" : "12", WIDE + merge, merge == 10);
         }
 
         assertThat(priceAfterUndo("12")).isEqualTo("9");
+    }
+
+    @Test
+    void editThatTheMergesInAPieceWouldOnlyHaveClashedWithComesBack() {
+        for (int merge = 0; merge < 30; merge++) {
+            merge(merge < 10 ? "12" : "13", WIDE + merge, merge == 10);
+        }
+
+        assertThat(priceAfterUndo("13")).isEqualTo("9");
     }
 
     @Test
@@ -84,20 +104,24 @@ class ReplayTest {
                 settles ? List.of(new Trace.Ended(0, 2, Long.MAX_VALUE, false, true, true)) : List.of();
         Value own = Trace.ofMerge(terms(version), Row.of(List.of(price, note)).encode(), ended);
         version++;
-        trace = stored(trace.then(stored(own, version)).encode(), version);
+        trace = stored(
+                trace.then(stored(own, version))
+                        .cut(256 << 10, piece -> pieces.put(piece.mergedAt(), piece.encode()))
+                        .encode(),
+                version);
     }
 
     private String priceAfterUndo(String lastPrice) {
         Entry patched = Entry.clear(0, 2).patch(2, Map.of(0, "9".getBytes(UTF_8)));
         Row last = Row.of(List.of(lastPrice, ""));
-        Replay.State left = new Replay(
+        Replay.OfKey replay = new Replay(
                         new Schema(List.of("id", "price", "note"), 0), Presumptions.NONE, terms(UNDONE), new int[] {0, 1
                         })
-                .of(
-                        new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))),
-                        trace,
-                        Entry.clear(0, 2),
-                        last);
+                .begin(new Replay.State(patched.encode(), null, Row.of(List.of("12", ""))), trace, Entry.clear(0, 2));
+        while (replay.awaited() != null) {
+            replay.take(stored(pieces.get(replay.awaited().version()), version));
+        }
+        Replay.State left = replay.result(last);
         return left.entry().entry(2, last).over(last).texts().getFirst();
     }
 
