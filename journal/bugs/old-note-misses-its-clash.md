@@ -1,7 +1,7 @@
 # An edit that 0.2.0 saved again misses its next clash after the upgrade
 
 Names: old-note-misses-its-clash
-State: open
+State: open. No exact fix is possible
 
 ## Who found it
 
@@ -17,7 +17,15 @@ It is the remainder of [second-save-misses-its-clash](second-save-misses-its-cla
 
 ## Fix
 
-None was tried. The note doesn't say which of the two it holds.
+None is possible once the history has passed, since the note doesn't say which of the two values it holds. A model ran these histories through the rule in the jar of 0.2.0:
+
+| Version 1 | 2 | 3 | 4 | 5 | A next file with 12 and `on_clash=file` should |
+|---|---|---|---|---|---|
+| File 12 | Patch 9 | File 9 | Patch 9 | Export with `base` | Clash, and end the edit |
+| File 12 | Patch 9 | File 12 | Patch 9 | Export with `base` | Leave the edit |
+
+Both leave the note `08 04 1c 00 02 31 32`, beside the same patch and the same last file. Only version 3 tells them apart, and that is kept for a week at most.
+To read the note as a clash would drop a saved edit in the second history, which is also what any plain export with `base` leaves. The present reading loses nothing.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # An undo left an edit settled that only the wrong file had agreed with
 
 Names: undo-leaves-a-settled-edit, r1-vcol-2, r2-vengine-1
-State: open for merges of earlier releases, and past 1 MiB of merges of one row. The rest is fixed
+State: open for merges of earlier releases, where no exact fix is possible. The rest is fixed
 
 ## Who found it
 
@@ -24,19 +24,37 @@ An emptied entry stays while the undo of a merge could bring its edit back. The 
 
 At first an edit that a merge had ended by its options was left out of the replay. A tester of the fix, also a model, showed that a merge with `on_clash=file` can owe its clash to the wrong file. The replay now decides that too.
 
-Two limits remain, and the manual states them. Merges of earlier releases weren't logged. And one key's log keeps only its first and last 512 KiB, so that a slice of the trail fits in memory.
-After the first of those, an edit that the merges settled stays so unless the last logged merge agreed with it, and the rest meet only the last row.
+At first, too, a key's log kept only its first and last 512 KiB. A fourth model lifted that limit. A compaction of the trail now stores the middle of a long log in pieces, under keys of their own,
+in files that the trail's other readers don't see. An undo reads one piece at a time, and its later rounds go on from where the earlier ones stopped. Digests in place of cells would only have moved the limit, and were not built.
 
-No way was found to lift either limit. An earlier release's trail lacks the merges' rows and options. A log without a bound would have to be stored in pieces under keys of their own,
-but every reader of the trail takes its keys for the table's. To log only some cells, or only what changed, would merely move the limit. These designs were weighed, and not built.
+## What can't be fixed
+
+An earlier release didn't store a merge's options. In both of these histories the file has 12, a patch sets 9, a wrong file has 9, and one merge has 13:
+
+| The merge has | The right value after the undo |
+|---|---|
+| `on_clash=edit` | 9 |
+| `on_clash=file` | 13 |
+
+A model ran both through the rule in the jar of 0.3.0-preview. Neither counted a clash, and both left the same entry, notes and trace (`00 00 00 01 0e 02 00`).
+By reading, only the digest of the merge's request differs, and that expires after a day, while the undo lasts a week.
+
+To bring back every such edit would lose none, but would override the source wherever it had rightly taken an edit over. A fix that did so [was taken back](undo-revived-an-ended-edit.md).
+The bug ends by itself `undo_seconds` after the upgrade.
 
 ## Cost
 
-Traces have version 3. A merge stores its rows of edited keys a second time, for as long as the undo lasts; a series of equal rows takes four. It also looks its keys up in the edits from before the table's file.
+Traces have version 4. A merge stores its rows of edited keys a second time, for as long as the undo lasts; a series of equal rows takes four. It also looks its keys up in the edits from before the table's file.
 A settled edit's empty entry stays up to a day longer. None of this was timed.
+
+A row's log now has no bound, counts toward no quota, and is rewritten by compactions. On real processes that shared three busy cores, an undo over 1 GB of merges of two rows took 10 s, and the slowest merge meanwhile 0.5 s.
+If a merge ends a later edit of such a row just before the undo commits, the committer replays that row's whole log, and the table's edits wait.
 
 ## Test
 
-`UndoneTwinsTest` needs no model: it plays seeded histories with and without the wrong upload. `ReplayTest` has the gaps and old traces.
+`UndoneTwinsTest` needs no model: it plays seeded histories with and without the wrong upload. `ReplayTest` has the pieces and old traces.
 `FeedsTest.undoBringsBackAnEditThatSeveralMergesWouldOnlyHaveClashedWith` and `undoBringsBackAnEditWhoseHoursBeganWithTheWrongFile` were expected failures.
-`FeedsTest.undoBringsBackAnEditHoweverLargeItsRowsMergesAre` and `ReplayTest.editThatAMergeOfAnEarlierReleaseWouldOnlyHaveClashedWithComesBack` are expected failures for the two limits.
+So was `FeedsTest.undoBringsBackAnEditHoweverLargeItsRowsMergesAre`, whose case also ran on real processes. `UndoneTwinsTest.soItDoesWithLongLogsAndMergesThatComeWhileItRuns` covers the later rounds.
+`ReplayTest.editThatAMergeOfAnEarlierReleaseWouldOnlyHaveClashedWithComesBack` is expected to fail.
+
+One test of a gap had expected that merges of 13, 9 and 13 settle an edit of 9. By the rule they clash. `ReplayTest.oneOddMergeInAPieceCostsNoEdit` now has that history, and `editThatMergesTookOverInAPieceStaysSettled` one that does settle.
