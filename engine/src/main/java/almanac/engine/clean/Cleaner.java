@@ -283,9 +283,10 @@ public final class Cleaner {
         }
         troubles.attempt("close strays", strays::close);
         troubles.attempt("release the holders of failed uploads", () -> strays.unplace(look.pointers()));
-        strays.forget(look.pointers().stream()
+        strays.vacate(look.pointers().stream()
                 .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
+        strays.forget(look.pointers(), look.horizon());
         oldUndos.keep(marks.withUnlistedUploads(look.horizon()));
         relocate(Math.max(look.horizon().relocation().expiredBefore(), mender.claimsToLeave()));
     }

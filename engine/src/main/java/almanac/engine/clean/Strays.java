@@ -18,12 +18,14 @@ import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.Writes;
 import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Room;
+import almanac.format.bytes.Address;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -107,28 +109,52 @@ final class Strays {
     }
 
     /**
-     * Lets go of names that hold nothing any more, unless they have been written to since. One that was a table must
+     * Lets go of the objects of names that hold nothing any more, unless they have been written to since. One that was a table must
      * keep its version. It does so in its pointer, so that it needs no object and is never moved again.
      */
-    void forget(List<Versioned<Pointer>> vacant) {
+    void vacate(List<Versioned<Pointer>> vacant) {
+        swapUnlessUploading(vacant, pointer -> new Transaction().replace(pointer, selfContained(pointer.get())));
+    }
+
+    /**
+     * Deletes the vacated names that never became tables, once what they wrote has been swept. That may quote rows, which the
+     * deletion of a tenant finds only by its names.
+     */
+    void forget(List<Versioned<Pointer>> pointers, Horizon horizon) {
         Catalog catalog = node.catalog();
+        List<Versioned<Pointer>> expired = pointers.stream()
+                .filter(pointer -> pointer.get().version() == 0
+                        && pointer.get().snapshot().address() instanceof Address.Inline
+                        && pointer.generation() < horizon.history().expiredBefore())
+                .toList();
+        if (expired.isEmpty()) {
+            return;
+        }
+        // A claim is numbered by the revision that opened it.
+        long firstUnswept = catalog.stream(Sweep.FAMILY, "", "")
+                .flatMap(sweep -> sweep.get().owners().stream())
+                .reduce(Long.MAX_VALUE, Math::min);
+        swapUnlessUploading(
+                expired.stream()
+                        .filter(pointer -> pointer.generation() < firstUnswept)
+                        .toList(),
+                pointer -> new Transaction()
+                        .delete(pointer.unchanged())
+                        .delete(catalog.read(Placement.FAMILY, pointer.name()).unchanged()));
+    }
+
+    private void swapUnlessUploading(
+            List<Versioned<Pointer>> pointers, Function<Versioned<Pointer>, Transaction> change) {
         Set<String> uploading = uploading();
-        Tasks.forEach(node.scheduler(), vacant.size(), SWAPS_AT_ONCE, index -> {
-            Versioned<Pointer> pointer = vacant.get(index);
-            if (uploading.contains(pointer.name())) {
-                return;
-            }
-            if (pointer.get().version() > 0) {
+        Tasks.forEach(node.scheduler(), pointers.size(), SWAPS_AT_ONCE, index -> {
+            Versioned<Pointer> pointer = pointers.get(index);
+            if (!uploading.contains(pointer.name())) {
                 node.scheduler()
                         .troubles()
                         .attempt(
                                 "forget a dropped table",
                                 pointer.name(),
-                                () -> catalog.swap(new Transaction().replace(pointer, selfContained(pointer.get()))));
-            } else {
-                catalog.swap(new Transaction()
-                        .delete(pointer.unchanged())
-                        .delete(catalog.read(Placement.FAMILY, pointer.name()).unchanged()));
+                                () -> node.catalog().swap(change.apply(pointer)));
             }
         });
     }

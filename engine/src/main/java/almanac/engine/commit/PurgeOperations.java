@@ -69,7 +69,9 @@ public final class PurgeOperations {
             // A commit ends their listings, and may have brought back a row that they lack.
             List<Base.Past> orders = runs.first() == table.version() ? purge.earlierOrders() : List.of();
             cut(table, content, orders, runs, purge.guards().getFirst().generation());
-            return new Outcome.Erased(runs.first(), table.version());
+            return purge.isUnused()
+                    ? new Outcome.Refused(draft.name().notFound().problem())
+                    : new Outcome.Erased(runs.first(), table.version());
         });
     }
 

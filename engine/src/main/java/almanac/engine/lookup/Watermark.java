@@ -192,9 +192,11 @@ final class Watermark {
     }
 
     private static boolean mayHoldRows(Change change) {
-        return change.value() != null
-                && change.key().startsWith(Pointer.FAMILY.prefix())
-                && Pointer.FAMILY.decoder().apply(change.value()).snapshot().address() instanceof Address.Inline;
+        if (change.value() == null || !change.key().startsWith(Pointer.FAMILY.prefix())) {
+            return false;
+        }
+        Pointer pointer = Pointer.FAMILY.decoder().apply(change.value());
+        return pointer.version() > 0 && pointer.snapshot().address() instanceof Address.Inline;
     }
 
     private static byte[] encode(long after, Changes changes) {

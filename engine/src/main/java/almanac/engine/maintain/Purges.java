@@ -89,11 +89,10 @@ public final class Purges {
                 new DeadAttempts(node, log).abort(name);
             }
             if (outcome == null
-                    && (isUnused(name)
-                            || PurgeOperations.holdingUp(node.catalog(), name).isPresent())) {
+                    && PurgeOperations.holdingUp(node.catalog(), name).isPresent()) {
                 outcome = keyed.once(name, request, _ -> {
                     PurgeOperations.requireNoUpload(node.catalog(), name);
-                    throw isUnused(name) ? name.notFound() : busy();
+                    throw busy();
                 });
             } else if (outcome == null) {
                 outcome = log.inSlot(
@@ -117,9 +116,11 @@ public final class Purges {
         throw busy();
     }
 
-    /** Whether a name has never been a table, and remembers no upload. The outcome of a dry run or a refusal may quote rows. */
-    private boolean isUnused(TableName name) {
-        Table table = node.table(name);
+    /**
+     * Whether a name has never been a table, and remembers no upload. The store may still have rows that the outcome of a dry
+     * run or a refusal quoted, since garbage stays for a history after that has expired.
+     */
+    private boolean isUnused(Table table) {
         if (table.version() > 0) {
             return false;
         }
@@ -148,8 +149,9 @@ public final class Purges {
         PointerStore.Condition noOtherPurge =
                 node.catalog().read(Erasure.FAMILY, name.toString()).unchanged();
         var record = node.pointer(name);
-        var pointer = record.get();
-        try (Claims.Held claim = node.claims().open(pointer.snapshot(), Claims.Source.of(record))) {
+        var pointer = record.value();
+        try (Claims.Held claim =
+                node.claims().open(pointer == null ? null : pointer.snapshot(), Claims.Source.of(record))) {
             return node.damage()
                     .explaining(name, () -> rewrite(name, node.snapshots().at(pointer), request, claim, noOtherPurge));
         } catch (MissingObjectException _) {
@@ -189,6 +191,7 @@ public final class Purges {
                         orders,
                         runs,
                         mostBytes,
+                        isUnused(table),
                         List.of(claim.guard(), noOtherPurge));
                 Outcome outcome = log.writes().send(name, purge);
                 if (!(outcome instanceof Outcome.Fenced)) {

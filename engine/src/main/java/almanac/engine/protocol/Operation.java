@@ -124,6 +124,7 @@ public sealed interface Operation {
      * @param foldedAt of the base that it was made from. A later fold has given listings an order that it lacks
      * @param erased the rows that the table's file has and {@code file} lacks
      * @param mostBytesBehind of runs that the committer writes anew itself, while edits wait
+     * @param isUnused whether the name seems mistyped. The purge then erases all the same, but answers that there is no such table
      * @param guards the claim that owns their objects first
      */
     @JsonTypeName("purge")
@@ -137,6 +138,7 @@ public sealed interface Operation {
             List<Base.Past> earlierOrders,
             Purged runs,
             long mostBytesBehind,
+            boolean isUnused,
             List<PointerStore.Condition> guards)
             implements Operation {}
 

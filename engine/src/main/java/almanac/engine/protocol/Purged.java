@@ -129,7 +129,7 @@ public record Purged(
 
     private static Set<Key> expiringDeletionsOfRows(Node node, TableName name, Table table, Slice slice) {
         Set<Key> filed = new HashSet<>();
-        if (node.pointer(name).get().deadlines().equals(Deadlines.NONE)) {
+        if (table.version() == 0 || node.pointer(name).get().deadlines().equals(Deadlines.NONE)) {
             return filed;
         }
         KeyBatch keys = node.slices(table.hash(), Nearby.NONE, Lane.BULK)

@@ -155,11 +155,10 @@ final class Auditor {
         }
         String name = change.key().substring(change.key().indexOf('/') + 1);
         if (change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() == null) {
-            Saved last = current.remove(TableName.parse(name));
-            assertThat(last.ledger().now().version())
+            assertThat(ledger(TableName.parse(name)).now().version())
                     .as("the version of %s, which is forgotten", name)
                     .isZero();
-            retained.remove(last.files().getFirst());
+            assertThat(current).as("the names with objects").doesNotContainKey(TableName.parse(name));
         } else if (change.key().startsWith(Pointer.FAMILY.prefix())) {
             moved(ledger(TableName.parse(name)), cluster.pointers.get(Pointer.FAMILY, name));
         } else if (change.key().startsWith(Upload.FAMILY.prefix()) && change.value() != null) {
@@ -364,7 +363,7 @@ final class Auditor {
         assertThat(List.of(pointer.version(), pointer.exists()))
                 .isEqualTo(List.of(ledger.now().version(), false));
         assertThat(ledger.now().exists()).isFalse();
-        assertThat(ledger.mayHaveExpired(pointer.version() - 1))
+        assertThat(pointer.version() == 0 || ledger.mayHaveExpired(pointer.version() - 1))
                 .as("the last version of %s has expired", ledger.name)
                 .isTrue();
         retained.remove(current.remove(ledger.name).files().getFirst());

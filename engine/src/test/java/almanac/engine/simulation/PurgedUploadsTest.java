@@ -14,6 +14,7 @@ import almanac.engine.port.Body;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,12 +65,27 @@ class PurgedUploadsTest {
     }
 
     @Test
+    void soItDoesOnceTheirOutcomeHasExpired() {
+        withAnExpiredDryRun(scene -> assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> purge(scene, "purge")));
+    }
+
+    @Test
+    void soDoesTheDeletionOfItsTenant() {
+        withAnExpiredDryRun(scene -> scene.call(engine -> {
+            engine.tenantRemoval().delete(TABLE.tenant(), new Caller("", "delete"));
+            return true;
+        }));
+    }
+
+    @Test
     void mistypedNameIsNotFoundHoweverOftenItIsPurged() {
         Scene.small(scene -> {
             scene.auditor.stop();
             assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.delete("k"));
             assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> purge(scene, "first"));
             assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> purge(scene, "second"));
+
+            assertThat(scene.replace("base=0", file(1, "1")).version()).isEqualTo(1);
         });
     }
 
@@ -106,6 +122,23 @@ class PurgedUploadsTest {
             assertRefused(ErrorCode.CONFLICT, () -> purge(scene, "purge"));
 
             assertThat(scene.outside.await(slow).version()).isEqualTo(2);
+        });
+    }
+
+    private static void withAnExpiredDryRun(Consumer<Scene> erase) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.call(engine -> {
+                Scene.makeTenant(engine, TABLE.tenant());
+                return true;
+            });
+            new ScriptedTable(scene).inOneRequest("dry_run=true", "id,a", "k,secret");
+            scene.passHours(30);
+            assertThat(storeHas(scene, "secret")).isTrue();
+
+            erase.accept(scene);
+
+            scene.cluster.within(600_000, "they are erased", () -> !storeHas(scene, "secret"));
         });
     }
 
