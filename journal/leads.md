@@ -191,7 +191,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | Third ops-REPORT 5: a `Restarting` record that stays | within the promises (O14) | Ran. After an interrupted restart, a table kept its lent second copy. `cluster restart --changed`, which is how to finish one, took it back within 2 s. Nothing takes it back unasked, and the verdict doesn't name it |
 | Third ops-REPORT 6: unready nodes restarted unasked | fixed | Ran: lookups failed at every node for 5 s. restart-stops-an-unready-holder.md. An unready node without loaded copies is still restarted at once, which costs no copy |
 | RECORDED ratis-transport-and-reflection | not real | No fault showed. Read Appender, SyncedAppends and RatisTimers; a missing field fails every start of Ratis, and so the tests. Ran the pointer tests under stalls of up to 12 s, and the checker with six faults on real processes. Loaded upgrades from four builds were run by a tester, and held |
-| A name that never became a table is forgotten one history after its dry run, but a moved copy of those rows can stay for up to another. A purge then gets 404 | not tried | Only read, beside never-a-table-forgets-its-rows |
+| A name that never became a table is forgotten one history after its dry run, but a moved copy of those rows can stay for up to another. A purge then gets 404 | fixed | It was real: [expired-dry-run-outlasts-its-purge](bugs/expired-dry-run-outlasts-its-purge.md) |
 | After a forced start onto an older map, a returning store node drops deleted objects which that map names | fixed | Shown on real processes: forced-start-drops-the-last-replica.md |
 | Lookups time out in a recorder's first seconds, with no fault | partly tried; no bug found | Seen in three sets of runs on crowded cores, and never traced. One run of three new nodes on two cores answered its first 1,829 lookups within 0.2 s. That was 8 readers over HTTP, far less than a recorder's load |
 | A damaged rescue with a name of the older form is never deleted. | not tried | A tester read it. No release wrote such a rescue |
