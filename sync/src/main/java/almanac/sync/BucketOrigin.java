@@ -15,7 +15,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -172,7 +174,7 @@ final class BucketOrigin implements Origin {
         public Found read(Spool.Batch spool) throws IOException {
             if (source.isPrefix()) {
                 // An upload that ends after this question shows in the listing after it.
-                if (!isMarked && isBeingWritten()) {
+                if (isBeingWritten()) {
                     throw new Unsettled(
                             "a file of the source is still being uploaded. If its writer has died, abort that multipart upload");
                 }
@@ -206,12 +208,34 @@ final class BucketOrigin implements Origin {
             Map<String, Instant> written = first.objects().stream()
                     .collect(Collectors.toMap(S3Object::key, S3Object::lastModified, (one, _) -> one));
             Instant oldest = first.now().minus(LONGEST_UPLOAD);
-            return bucket.openUploads().stream()
+            return openUploads().stream()
                     .filter(upload -> first.isPart(upload.key()))
+                    .filter(upload -> written.containsKey(upload.key()) || !beganWellBeforeMarker(upload))
                     .anyMatch(upload -> upload.initiated() == null
                             || (upload.initiated().isAfter(oldest)
                                     && !written.getOrDefault(upload.key(), oldest)
                                             .isAfter(upload.initiated())));
+        }
+
+        /** A marker needs no more than a listing, so it still counts at a server that can't answer this. */
+        private List<MultipartUpload> openUploads() {
+            try {
+                return bucket.openUploads();
+            } catch (SdkException failure) {
+                if (!isMarked) {
+                    throw failure;
+                }
+                return List.of();
+            }
+        }
+
+        /** A job's failed task leaves such an upload behind. A tool that copies a folder by name begins with the marker. */
+        private boolean beganWellBeforeMarker(MultipartUpload upload) {
+            return isMarked
+                    && upload.initiated() != null
+                    && upload.initiated()
+                            .plus(USUAL_QUIET)
+                            .isBefore(first.marker().orElseThrow().lastModified());
         }
 
         private Listing requireSame() throws IOException {

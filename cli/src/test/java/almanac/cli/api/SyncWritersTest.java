@@ -324,6 +324,37 @@ class SyncWritersTest extends ApiContract {
         assertHolds(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void markerThatIsCopiedFirstWaitsForAFileThatIsStillBeingUploaded(boolean isEmptied) {
+        loadOneAndCopyAllButTheLastPartOfTheNext(isEmptied);
+        s3.client()
+                .createMultipartUpload(
+                        request -> request.bucket(S3Server.BUCKET).key(key(3)));
+        assertThat(pass(prefix(), "")).isEqualTo(Result.WAITING);
+        assertHolds(1);
+    }
+
+    /** A bucket shows nothing of a single PUT until it ends. */
+    @Test
+    @KnownBug("r4-client-3")
+    void markerThatIsCopiedFirstWaitsForAFileThatComesInOneRequest() {
+        loadOneAndCopyAllButTheLastPartOfTheNext(/* isEmptied= */ false);
+        pass(prefix(), "");
+        assertHolds(1);
+    }
+
+    private void loadOneAndCopyAllButTheLastPartOfTheNext(boolean isEmptied) {
+        export(1);
+        pass(prefix(), "");
+        if (isEmptied) {
+            s3.delete(marker());
+            PARTS.forEach(part -> s3.delete(key(part)));
+        }
+        PARTS.subList(0, 3).forEach(part -> s3.put(key(part), HEADER + rowsOf(2, part)));
+        s3.put(marker(), "night 2");
+    }
+
     @Test
     void mergeThatIsSavedWhileAPrefixIsWatchedStays() {
         replace("", fileOf(1)).ok();

@@ -1,0 +1,31 @@
+# Sync loads a mixed export whose marker was copied first
+
+Names: r4-client-3
+State: open
+
+## Who found it
+
+An independent tester, which is a model. Another model narrowed it.
+
+## How it showed
+
+`rclone copy` sent `_SUCCESS` and the small parts of a folder in one second, while a large part took over 5 s. Sync committed the new small parts with the old large one, or without it. The table stayed so until the next export.
+
+## Cause
+
+Sync asked for open multipart uploads only if there was no new marker.
+
+## Fix
+
+It now asks beside a marker too. An upload under a new name that began over 5 s before the marker is taken for a failed task's, so that it holds up no whole export.
+
+The bug stays open if the late part shows no such upload: it goes in one PUT or has not begun, its upload has a new name and began that early, or the keys or the server can't list uploads.
+The bucket then shows just what a whole export would. Nor can sync mend the table when the part arrives, since a file that follows its marker is also how the next export begins.
+
+## Cost
+
+One more request for a changed prefix. A dead writer's upload can hold up a marked export until it is aborted or a day old. If the server doesn't say when an upload began, only an abort ends that.
+
+## Test
+
+`SyncWritersTest.markerThatIsCopiedFirstWaitsForAFileThatIsStillBeingUploaded`. `markerThatIsCopiedFirstWaitsForAFileThatComesInOneRequest` is expected to fail.
