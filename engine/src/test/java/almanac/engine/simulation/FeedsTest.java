@@ -127,7 +127,7 @@ class FeedsTest {
     }
 
     /** Something happens between the builder's last round and the commit. */
-    private static UploadResult finishAround(Scene scene, Scene.OpenUpload upload, Runnable... beforeEachTry) {
+    static UploadResult finishAround(Scene scene, Scene.OpenUpload upload, Runnable... beforeEachTry) {
         Network.Hold commit = holdCommits(scene);
         CompletableFuture<UploadResult> result = scene.outside.spawn(upload::finish);
         for (Runnable meanwhile : beforeEachTry) {

@@ -1,0 +1,64 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.UploadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whether a replace is a repeat goes by the file that was sent, whatever merges have made of it. */
+class RepeatsBesideMergesTest {
+    private static final String OLD = "x".repeat(40);
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ' ',
+            value = {"k0,merged,0 false", "k0,merged,0 true", "k0,new,0 false", "k0,,1 false", "k0,,1 true"})
+    void fileWhoseChangesAMergeHidesIsANewOne(String merged, boolean isJustBeforeTheCommit) {
+        inEachForm(scene -> {
+            String[] changed = file(200, OLD);
+            changed[1] = "k0,new";
+
+            List<UploadResult> results = race(scene, changed, merged, isJustBeforeTheCommit);
+
+            assertThat(results.getLast().first()).isNull();
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(results.getFirst()));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ' ',
+            value = {"k0,merged,0 false", "k0,merged,0 true", "k0,,1 false", "k0,,1 true", "added,1,0 false"})
+    void lastFileIsARepeatThoughAMergeComesMeanwhile(String merged, boolean isJustBeforeTheCommit) {
+        inEachForm(scene -> assertThat(race(scene, file(200, OLD), merged, isJustBeforeTheCommit).getLast().first())
+                .isNotNull());
+    }
+
+    private static void inEachForm(Consumer<Scene> script) {
+        Scene.small(script);
+        Scene.large(script);
+        Scene.nightly(script);
+    }
+
+    /** Returns the merge's result, and then the replace's. */
+    private static List<UploadResult> race(Scene scene, String[] sent, String merged, boolean isJustBeforeTheCommit) {
+        List<UploadResult> results = new ArrayList<>();
+        scene.replace("", file(200, OLD));
+        Scene.OpenUpload replace = scene.open("", sent);
+        Runnable merge = () -> results.add(scene.replace("mode=merge&delete_column=gone", "id,a,gone", merged));
+        if (isJustBeforeTheCommit) {
+            results.add(FeedsTest.finishAround(scene, replace, merge));
+        } else {
+            merge.run();
+            results.add(replace.finish());
+        }
+        return results;
+    }
+}
