@@ -366,8 +366,7 @@ class RerunTest {
         almanac.write("rerun-c.csv", "sku,note\nk1,a\n");
         String command = "acme/" + name + " " + way;
         loseReply(command.replace("%s", "rerun-a.csv"));
-        assertThat(versionOf(command.replace("%s", "rerun-b.csv") + (way.contains("--merge") ? "" : " --merge")))
-                .isEqualTo(2);
+        assertThat(versionOf("acme/" + name + " rerun-b.csv --merge")).isEqualTo(2);
 
         String next = command.replace("%s", "rerun-c.csv");
         assertThat(upload(next).expect(Exit.OUTCOME_UNKNOWN).err()).contains("as version 1", "--restart");

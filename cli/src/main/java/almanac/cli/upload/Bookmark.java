@@ -144,7 +144,7 @@ final class Bookmark {
         tidy(uploads -> {
             List<Unsettled> untilOwn = uploads.subList(0, positionIn(uploads) + 1);
             untilOwn.removeIf(other -> isOwn(other) || upload.supersedes(other));
-            untilOwn.replaceAll(other -> other.after(upload));
+            untilOwn.replaceAll(Unsettled::followed);
         });
     }
 

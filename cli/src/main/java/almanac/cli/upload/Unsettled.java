@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isOneRequest true if it has taken over the base of a pipe that was cut off, and so can't use that one's parts.
  *     False for a folder, which is listed again between its last byte and its commit. Null if its files decide
  * @param head of a pipe without an origin, until its content is known
- * @param isFollowed of a pipe without an origin: another such pipe has been committed since
+ * @param isFollowed of a pipe without an origin: this user has committed another upload since
  */
 record Unsettled(
         String key,
@@ -92,8 +92,8 @@ record Unsettled(
     }
 
     /** This record, once a later upload that doesn't supersede it is known to be committed. */
-    Unsettled after(Unsettled later) {
-        return content != null && command.origin() == null && later.command.origin() == null
+    Unsettled followed() {
+        return content != null && command.origin() == null
                 ? new Unsettled(
                         key,
                         cluster,

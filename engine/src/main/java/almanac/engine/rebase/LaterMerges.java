@@ -222,7 +222,8 @@ final class LaterMerges {
                         before.differences() + rows.size(),
                         before.carried() + entries.size(),
                         before.notes() + notes.size(),
-                        Rebased.concat(before.revived(), List.of(runs.revived().finish()))),
+                        Rebased.concat(before.revived(), List.of(runs.revived().finish())),
+                        before.hidesChanges()),
                 compared == null ? null : compared.plus(changes),
                 replacement.isLastAgain());
     }

@@ -10,9 +10,15 @@ import java.util.List;
  * @param rows how many more its file has for them
  * @param differences how many of its newest runs of that kind are theirs. So for {@code carried} and {@code notes}
  * @param revived for an undo, the later edits that repeats have settled, in the table's columns
+ * @param hidesChanges whether they have left the table's own file of one that was not the last when it was sent
  */
-public record Overlaid(long through, long rows, int differences, int carried, int notes, List<Run> revived) {
-    public static final Overlaid NONE = new Overlaid(0, 0, 0, 0, 0, List.of());
+public record Overlaid(
+        long through, long rows, int differences, int carried, int notes, List<Run> revived, boolean hidesChanges) {
+    public static final Overlaid NONE = new Overlaid(0, 0, 0, 0, 0, List.of(), false);
+
+    Overlaid hidingChanges() {
+        return new Overlaid(through, rows, differences, carried, notes, revived, true);
+    }
 
     /** The runs beneath so many of theirs. */
     static List<Run> beneath(List<Run> runs, int theirs) {

@@ -12,6 +12,7 @@ public record Prepared(Table table, Replacement replacement, Rebased rebased) {
     public boolean isRepeat() {
         return replacement.merged() == null
                 && replacement.leavesTraces()
+                && !replacement.overlaid().hidesChanges()
                 && rebased.endings().unsettled() == 0
                 && table.base().file().erasedRows() == 0;
     }

@@ -151,7 +151,24 @@ public record Replacement(
                 presumed,
                 merged,
                 skipped,
-                new Overlaid(0, -rows, 0, 0, 0, List.of()));
+                new Overlaid(0, -rows, 0, 0, 0, List.of(), false));
+    }
+
+    /** For a new file that only later merges have made equal to the table's. */
+    public Replacement hidingChanges() {
+        return new Replacement(
+                schema,
+                renames,
+                file,
+                changes,
+                carried,
+                notes,
+                presumed,
+                merged,
+                skipped,
+                overlaid.hidingChanges(),
+                compared,
+                isLastAgain);
     }
 
     /** Whether it is a merge or may be a repeat, so that the table's trail must tell what it does to the edits. */

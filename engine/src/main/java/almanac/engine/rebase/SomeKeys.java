@@ -16,8 +16,10 @@ import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +39,29 @@ public record SomeKeys(
 
     /** Those that have no row in a file. It holds only a slice's worth of their rows at a time. */
     public SomeKeys lackingIn(FileLayer file) {
-        long rowBytes = Math.max(1, file.stack().likelyBytesOf(1));
-        int atOnce = (int) Math.max(1, node.sizes().sliceBytes() / rowBytes);
-        List<Key> lacking = new ArrayList<>();
-        for (int from = 0; from < list.size(); from += atOnce) {
-            SomeKeys some = only(list.subList(from, Math.min(list.size(), from + atOnce)));
+        return picked(file.stack().likelyBytesOf(1), some -> {
             List<byte @Nullable []> rows = some.rowsIn(file);
-            lacking.addAll(some.where(index -> rows.get(index) == null).list());
+            return some.where(index -> rows.get(index) == null);
+        });
+    }
+
+    /** Those whose rows differ between two files, within the same bound. */
+    public SomeKeys differingIn(FileLayer one, FileLayer other) {
+        return picked(one.stack().likelyBytesOf(1) + other.stack().likelyBytesOf(1), some -> {
+            List<byte @Nullable []> rows = some.rowsIn(one);
+            List<byte @Nullable []> others = some.rowsIn(other);
+            return some.where(index -> !Arrays.equals(rows.get(index), others.get(index)));
+        });
+    }
+
+    private SomeKeys picked(long bytesOfEach, UnaryOperator<SomeKeys> pick) {
+        int atOnce = (int) Math.max(1, node.sizes().sliceBytes() / Math.max(1, bytesOfEach));
+        List<Key> picked = new ArrayList<>();
+        for (int from = 0; from < list.size(); from += atOnce) {
+            picked.addAll(pick.apply(only(list.subList(from, Math.min(list.size(), from + atOnce))))
+                    .list());
         }
-        return only(lacking);
+        return only(picked);
     }
 
     /** How many have a row in a file. */

@@ -5,20 +5,15 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.history.History;
-import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
-import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadChecks;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.SomeKeys;
 import almanac.engine.storage.LocalTables;
-import almanac.engine.storage.Nearby;
-import almanac.engine.storage.SliceReader;
 import almanac.format.cells.Key;
 import almanac.format.keyed.Run;
-import almanac.format.keyed.Slice;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.function.Supplier;
@@ -52,18 +47,18 @@ record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryO
         Replacement counted = WholeFileChanges.counted(node, local, upload, table, sent, true);
         long removed = requireNonNull(counted.knownChanges()).removed();
         if (removed + named > most) {
-            checks.checkRemoved(table, removed + explaining(() -> moreAtBase(trail, sent, most - removed)));
+            checks.checkRemoved(table, removed + explaining(() -> moreAtBase(sent, most - removed)));
         }
         return counted;
     }
 
     /** If the base has left the history, it may still be sure that they are no more than {@code allowed}. */
-    private long moreAtBase(List<Run> trail, Replacement sent, long allowed) {
+    private long moreAtBase(Replacement sent, long allowed) {
         try {
-            return moreAtBase(trail, sent, this::countAtBase);
+            return moreAtBase(sent, this::countAtBase);
         } catch (AlmanacException e) {
             if (e.code() != ErrorCode.VERSION_EXPIRED
-                    || moreAtBase(trail, sent, keys -> keys.list().size()) > allowed) {
+                    || moreAtBase(sent, keys -> keys.list().size()) > allowed) {
                 throw e;
             }
             return allowed;
@@ -71,25 +66,12 @@ record Removals(Node node, LocalTables local, Upload upload, Table table, UnaryO
     }
 
     /** How many more keys it takes out of the file at its base than out of the table's. Only named ones can differ. */
-    private long moreAtBase(List<Run> trail, Replacement sent, ToIntFunction<SomeKeys> atBase) {
-        if (trail.isEmpty()) {
-            return 0;
-        }
-        SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
-        int bits = Traces.sliceBits(node, trail);
-        long more = 0;
-        for (Slice slice : Slice.ALL.split(bits)) {
-            more += node.workspace()
-                    .with(upload.table().tenant(), Traces.HEAP_FACTOR * (Run.bytes(trail) >> bits), () -> {
-                        List<Key> named = Traces.keysAfter(node, reader, trail, upload.base(), slice);
-                        SomeKeys lacking = new SomeKeys(node, upload.table(), table, reader, Lane.BULK, slice, named)
-                                .lackingIn(sent.fileOver(table));
-                        SomeKeys left = lacking.only(unsent.apply(lacking.list()));
-                        return atBase.applyAsInt(left)
-                                - lacking.countIn(table.base().file());
-                    });
-        }
-        return more;
+    private long moreAtBase(Replacement sent, ToIntFunction<SomeKeys> atBase) {
+        return new MergedKeys(node, upload, table).sum(named -> {
+            SomeKeys lacking = named.lackingIn(sent.fileOver(table));
+            SomeKeys left = lacking.only(unsent.apply(lacking.list()));
+            return atBase.applyAsInt(left) - lacking.countIn(table.base().file());
+        });
     }
 
     private int countAtBase(SomeKeys keys) {

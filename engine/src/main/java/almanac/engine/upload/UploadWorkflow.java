@@ -282,6 +282,11 @@ final class UploadWorkflow {
             file = new NextShards(node, upload).areAskedToChange() ? file.lastAgain() : file.unchanged();
         }
         file = WholeFileChanges.counted(node, workshop.local(), upload, table, file, /* areNeeded= */ false);
+        if (file.leavesTraces()
+                && new HiddenChanges(node, upload, table, next::unsentAmong)
+                        .areIn(work.replacement().fileOver(work.table()))) {
+            file = file.hidingChanges();
+        }
         upload.checks().checkGuards(table, file);
         return new Prepared(table, file, arrivals.headStart.before(table, file, objects::writer));
     }

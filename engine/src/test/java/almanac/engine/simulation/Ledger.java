@@ -272,6 +272,7 @@ final class Ledger {
                 (isAsSent ? sent : incoming).size().rows(), previous.size().rows(), merges);
         Replaced replaced = new Replaced(ask, table, incoming, sizes, base, way(ask, opening, incoming));
         replaced.differsAsSent = !sent.file().equals(previous.widened(kept).file());
+        replaced.mayLackItsBase = mayHaveLeftHistory(base);
         replaced.purgedAt = purgedStep <= step ? lastPurged().version() : 0;
         if (!options.allowEmpty()
                 && !opening.policy().allowsShrink()

@@ -41,6 +41,9 @@ final class Replaced {
     /** Whether the file, before any merges were put into it, is not the one at its base. */
     boolean differsAsSent;
 
+    /** Then nothing need be left to show that. */
+    boolean mayLackItsBase;
+
     private final Incoming terms;
     private final Sizes sizes;
     private final Map<String, String> renames;
@@ -65,7 +68,7 @@ final class Replaced {
         return !isMerge && !isRepeat;
     }
 
-    /** A file that only later merges make the table's may count as one, or not. */
+    /** A file that only later merges make the table's is none. */
     void checkRepeat(boolean isOne, boolean renames) {
         boolean repeats = !isMerge
                 && !renames
@@ -74,7 +77,8 @@ final class Replaced {
                 && before.file().equals(incoming.file())
                 && before.erased().isEmpty()
                 && !meeting.endsAnEdit();
-        assertThat(isOne == repeats || (repeats && sizes.merges() > 0 && differsAsSent))
+        assertThat(isOne == (repeats && !(sizes.merges() > 0 && differsAsSent))
+                        || (!isOne && sizes.merges() > 0 && mayLackItsBase))
                 .as("%s as a repeat, of %s", isOne, this)
                 .isTrue();
         isRepeat = isOne;
