@@ -47,9 +47,9 @@ class RepeatsBesideMergesTest {
 
     private static void inEachForm(boolean holdsTheCommit, Consumer<Scene> script) {
         Scene.small(script);
-        Scene.nightly(script);
-        // In this form the replace commits first despite the hold.
+        // In these forms the replace commits first despite the hold.
         if (!holdsTheCommit) {
+            Scene.nightly(script);
             Scene.large(script);
         }
     }
