@@ -26,7 +26,7 @@ A later pass that finds the same state names the version in its `if_source`, and
 Other bytes never get it, which avoids [r1-vsync-5](r1-vsync-5.md). A pass that sees another state drops the old one.
 
 The note holds a version and not the upload's key, since a refusal binds a key, and two processes would abort each other's parts.
-No sync is stuck on its base. The committer moves it past a purge, a replace and the history's end, and the sync gives it up when a merge doesn't fit.
+The committer moves the base past a purge, a replace and the history's end, and the sync gives it up when a merge doesn't fit. A file that a guard refuses keeps its base, and so [stays refused](r4-vsync-3.md).
 
 These cases stay open:
 

@@ -24,7 +24,7 @@ The bucket then shows just what a whole export would. Nor can sync mend the tabl
 
 ## Cost
 
-One more request for a changed prefix. A dead writer's upload can hold up a marked export until it is aborted or a day old. If the server doesn't say when an upload began, only an abort ends that.
+One more request for a changed prefix. A dead writer's upload can hold up a marked export until it is aborted or a day old. For a server that doesn't say when an upload began, see [r4-vsync-4](r4-vsync-4.md).
 
 ## Test
 

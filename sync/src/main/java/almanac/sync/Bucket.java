@@ -8,9 +8,16 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import software.amazon.awssdk.core.SdkResponse;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -27,10 +34,16 @@ final class Bucket {
 
     private static final int MAX_MARKER_BYTES = 1 << 20;
 
+    /** @param begunBy when it began, or else a later time at which it was open */
+    record OpenUpload(String id, String key, Instant begunBy) {}
+
     private final S3Client s3;
     private final String bucket;
     private final String key;
     private final boolean isPrefix;
+
+    /** By id, for the open uploads that show no time at all. */
+    private final Map<String, Instant> firstListed = new HashMap<>();
 
     Bucket(Source source, S3Client s3) {
         this.s3 = s3;
@@ -66,20 +79,49 @@ final class Bucket {
     }
 
     /** Those that are still being written, and so are in no listing. A reader may lack the right to ask, and then learns of none. */
-    List<MultipartUpload> openUploads() {
+    List<OpenUpload> openUploads(Predicate<String> isWantedKey) {
         try {
-            return s3
-                    .listMultipartUploadsPaginator(
-                            request -> request.bucket(bucket).prefix(key))
-                    .uploads()
-                    .stream()
-                    .limit(MAX_OBJECTS)
-                    .toList();
+            List<OpenUpload> uploads =
+                    s3
+                            .listMultipartUploadsPaginator(
+                                    request -> request.bucket(bucket).prefix(key))
+                            .stream()
+                            .flatMap(page -> page.uploads().stream().map(upload -> Map.entry(upload, nowOf(page))))
+                            .limit(MAX_OBJECTS)
+                            .filter(listed -> isWantedKey.test(listed.getKey().key()))
+                            .map(listed -> dated(listed.getKey(), listed.getValue()))
+                            .toList();
+            firstListed.keySet().retainAll(uploads.stream().map(OpenUpload::id).collect(Collectors.toSet()));
+            return uploads;
         } catch (S3Exception refusal) {
             if (refusal.statusCode() / 100 != 4 && refusal.statusCode() != 501) {
                 throw refusal;
             }
             return List.of();
+        }
+    }
+
+    /** SeaweedFS doesn't say when an upload began. Each stand-in is later than the truth, so it takes no live upload for a dead one. */
+    private OpenUpload dated(MultipartUpload upload, Instant listedAt) {
+        Instant begunBy = Optional.ofNullable(upload.initiated())
+                .or(() -> timeOfLatestPart(upload))
+                // A reply's date is rounded down to a second.
+                .orElseGet(() -> firstListed.computeIfAbsent(upload.uploadId(), _ -> listedAt.plusSeconds(1)));
+        return new OpenUpload(upload.uploadId(), upload.key(), begunBy);
+    }
+
+    /** Of the first page of parts. Empty if there are none, or the server won't tell. */
+    private Optional<Instant> timeOfLatestPart(MultipartUpload upload) {
+        try {
+            return s3
+                    .listParts(
+                            request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()))
+                    .parts()
+                    .stream()
+                    .flatMap(part -> Stream.ofNullable(part.lastModified()))
+                    .max(Comparator.naturalOrder());
+        } catch (SdkException _) {
+            return Optional.empty();
         }
     }
 

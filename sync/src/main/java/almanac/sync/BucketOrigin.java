@@ -1,5 +1,6 @@
 package almanac.sync;
 
+import almanac.sync.Bucket.OpenUpload;
 import almanac.sync.Listing.Summary;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,7 +18,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -209,18 +209,15 @@ final class BucketOrigin implements Origin {
                     .collect(Collectors.toMap(S3Object::key, S3Object::lastModified, (one, _) -> one));
             Instant oldest = first.now().minus(LONGEST_UPLOAD);
             return openUploads().stream()
-                    .filter(upload -> first.isPart(upload.key()))
                     .filter(upload -> written.containsKey(upload.key()) || !beganWellBeforeMarker(upload))
-                    .anyMatch(upload -> upload.initiated() == null
-                            || (upload.initiated().isAfter(oldest)
-                                    && !written.getOrDefault(upload.key(), oldest)
-                                            .isAfter(upload.initiated())));
+                    .anyMatch(upload -> upload.begunBy().isAfter(oldest)
+                            && !written.getOrDefault(upload.key(), oldest).isAfter(upload.begunBy()));
         }
 
         /** A marker needs no more than a listing, so it still counts at a server that can't answer this. */
-        private List<MultipartUpload> openUploads() {
+        private List<OpenUpload> openUploads() {
             try {
-                return bucket.openUploads();
+                return bucket.openUploads(first::isPart);
             } catch (SdkException failure) {
                 if (!isMarked) {
                     throw failure;
@@ -230,10 +227,9 @@ final class BucketOrigin implements Origin {
         }
 
         /** A job's failed task leaves such an upload behind. A tool that copies a folder by name begins with the marker. */
-        private boolean beganWellBeforeMarker(MultipartUpload upload) {
+        private boolean beganWellBeforeMarker(OpenUpload upload) {
             return isMarked
-                    && upload.initiated() != null
-                    && upload.initiated()
+                    && upload.begunBy()
                             .plus(USUAL_QUIET)
                             .isBefore(first.marker().orElseThrow().lastModified());
         }

@@ -37,6 +37,8 @@ import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -277,6 +279,21 @@ class SyncTest extends ApiContract {
         meanwhile.add(() -> mergeRow("a,9"));
         assertThat(sync(url(), ",'options':{'on_clash':'refuse'}").once()).isFalse();
         assertNextPassLeaves("a,9", "b,7");
+    }
+
+    @Test
+    void fileThatAGuardRefusedIsStillSetAgainstItsBaseAfterMerges() {
+        String others = IntStream.range(0, 200).mapToObj("z%d,1\n"::formatted).collect(Collectors.joining());
+        http.post(table + "/replace", A + others).ok();
+        publish(B);
+        assertThat(sync(url(), "").once()).isFalse();
+        http.post(table + "/merge?delete_column=gone&allow_shrink=true", "sku,price,gone\n" + others.replace(",", ",,"))
+                .ok();
+        mergeRow("a,9");
+        assertThat(sync(url(), "").once()).isFalse();
+        assertThat(passes.getLast().message()).contains("202");
+        assertThat(sync(url(), ",'options':{'allow_shrink':true}").once()).isTrue();
+        assertThat(rows()).containsExactly("a,9", "b,2");
     }
 
     @Test

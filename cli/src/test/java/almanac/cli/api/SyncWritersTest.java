@@ -3,6 +3,7 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.Installation;
 import almanac.cli.S3Server;
 import almanac.client.Almanac;
 import almanac.client.Csv;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -342,6 +344,86 @@ class SyncWritersTest extends ApiContract {
         loadOneAndCopyAllButTheLastPartOfTheNext(/* isEmptied= */ false);
         pass(prefix(), "");
         assertHolds(1);
+    }
+
+    /** SeaweedFS doesn't say when an upload began. */
+    @Test
+    void deadUploadWithAPartHoldsUpNoLaterExport() throws Exception {
+        beginUploadWithAPart();
+        awaitLaterServerTime();
+        export(1);
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(1);
+    }
+
+    @Test
+    void deadUploadWithoutPartsHoldsUpNoExportThatFollowsItsSighting() throws Exception {
+        Sync running = sync(prefix(), "", new ArrayList<>());
+        beginUpload();
+        export(1);
+        running.once();
+        awaitLaterServerTime();
+        export(2);
+        assertThat(running.once()).isTrue();
+        assertHolds(2);
+    }
+
+    /** The bucket shows the same while the first part of a live upload is on its way. */
+    @Test
+    @KnownBug("r4-vsync-4")
+    void deadUploadWithoutPartsHoldsUpNoNewInstance() throws Exception {
+        beginUpload();
+        awaitLaterServerTime();
+        export(1);
+        assertThat(pass(prefix(), "")).isEqualTo(Result.UPLOADED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void liveUploadHoldsUpEveryPass(boolean isEmptied, boolean hasPart) {
+        loadOneAndCopyAllButTheLastPartOfTheNext(isEmptied);
+        if (hasPart) {
+            beginUploadWithAPart();
+        } else {
+            beginUpload();
+        }
+        List<Pass> passes = new ArrayList<>();
+        Sync running = sync(prefix(), "", passes);
+        assertThat(List.of(running.once(), running.once())).containsOnly(false);
+        assertThat(passes).extracting(Pass::result).containsOnly(Result.WAITING);
+        assertHolds(1);
+    }
+
+    private String beginUpload() {
+        return s3.client()
+                .createMultipartUpload(
+                        request -> request.bucket(S3Server.BUCKET).key(key(3)))
+                .uploadId();
+    }
+
+    private void beginUploadWithAPart() {
+        String upload = beginUpload();
+        s3.client()
+                .uploadPart(
+                        request -> request.bucket(S3Server.BUCKET)
+                                .key(key(3))
+                                .uploadId(upload)
+                                .partNumber(1),
+                        RequestBody.fromString(HEADER));
+    }
+
+    /** Its times are in whole seconds, and the sync rounds a sighting up. */
+    private void awaitLaterServerTime() throws Exception {
+        Instant roundedUp = serverTime().plusSeconds(1);
+        Installation.await(
+                "the S3 server's clock has moved on", () -> serverTime().isAfter(roundedUp));
+    }
+
+    private Instant serverTime() {
+        s3.put("clock", "x");
+        return s3.client()
+                .headObject(request -> request.bucket(S3Server.BUCKET).key("clock"))
+                .lastModified();
     }
 
     private void loadOneAndCopyAllButTheLastPartOfTheNext(boolean isEmptied) {
