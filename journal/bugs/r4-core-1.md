@@ -26,3 +26,5 @@ The builder reads the named keys at the base, only for a file that would otherwi
 ## Test
 
 `RepeatsBesideMergesTest.fileWhoseChangesAMergeHidesIsANewOne`, which fails without the fix. Its neighbour holds that true repeats remain.
+
+The first form of the fix missed true repeats in 3 of 120 seeds, since a built file has the merge's row wherever the upload repeats its base's. Those keys now count as equal.

@@ -131,13 +131,25 @@ public final class Repeats {
 
     /** Those of some keys that are not among the {@link #removedByMerges}. */
     public List<Key> unsentAmong(List<Key> keys, PreviousFile previous, Table table) {
-        List<Key> unsent = new ArrayList<>();
+        return outside(removed, keys, previous, table);
+    }
+
+    /** Those of some keys that merges have named whose rows the upload is not known to repeat. */
+    public List<Key> unrepeatedAmong(List<Key> keys, PreviousFile previous, Table table) {
+        return outside(merged, keys, previous, table);
+    }
+
+    private static List<Key> outside(RoaringBitmap numbers, List<Key> keys, PreviousFile previous, Table table) {
+        if (numbers.isEmpty()) {
+            return keys;
+        }
+        List<Key> others = new ArrayList<>();
         previous.open(table).rows().lookUp(keys, (index, _, number) -> {
-            if (number < 0 || !removed.contains((int) number)) {
-                unsent.add(keys.get(index));
+            if (number < 0 || !numbers.contains((int) number)) {
+                others.add(keys.get(index));
             }
         });
-        return unsent;
+        return others;
     }
 
     /** The upload has that row's key among its new rows too, where it counts. Any thread. */

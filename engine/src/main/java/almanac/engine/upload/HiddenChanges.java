@@ -14,9 +14,9 @@ import java.util.function.UnaryOperator;
 /**
  * Tells a repeat from a new file whose changes all lie under later merges. The undo of such a merge would lose them. Tasks only.
  *
- * @param unsent as for {@link Removals}
+ * @param unrepeated see {@link NextFile#unrepeatedAmong}
  */
-record HiddenChanges(Node node, Upload upload, Table table, UnaryOperator<List<Key>> unsent) {
+record HiddenChanges(Node node, Upload upload, Table table, UnaryOperator<List<Key>> unrepeated) {
     /** Takes a file that no merge has been put into. True if the file at the base is gone. */
     boolean areIn(FileLayer sent) {
         try {
@@ -34,8 +34,8 @@ record HiddenChanges(Node node, Upload upload, Table table, UnaryOperator<List<K
         if (then == null || !then.exists()) {
             return named.list().size();
         }
-        SomeKeys differing = named.differingIn(sent, then.base().file());
-        List<Key> lacking = differing.lackingIn(sent).list();
-        return differing.list().size() - lacking.size() + unsent.apply(lacking).size();
+        return unrepeated
+                .apply(named.differingIn(sent, then.base().file()).list())
+                .size();
     }
 }

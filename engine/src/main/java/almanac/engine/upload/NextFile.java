@@ -59,6 +59,7 @@ final class NextFile {
     private boolean isWidened;
     private @Nullable Table builtOn;
     private UnaryOperator<List<Key>> unsent = UnaryOperator.identity();
+    private UnaryOperator<List<Key>> unrepeated = UnaryOperator.identity();
 
     /** {@code checkedTable} gives the table as it is now, and throws if the upload has no chance any more. */
     NextFile(
@@ -153,6 +154,11 @@ final class NextFile {
         return unsent.apply(lacking);
     }
 
+    /** Of keys that merges have named. Where the upload repeats its base's row, the built file may have the merge's. */
+    List<Key> unrepeatedAmong(List<Key> named) {
+        return unrepeated.apply(named);
+    }
+
     /** As much of the table as a dry run must compare with the file that was built. */
     Table toCompare(Table table) {
         return merge == null ? table : merge.narrowed(table);
@@ -170,7 +176,8 @@ final class NextFile {
         Table compared = marksRows ? lastWithColumns(table, schema) : table;
         HeldDifference held = arrivals.heldOf(parts);
         Repeats repeats = held != null ? held.repeats(compared) : Repeats.of(node, parts, compared, arrivals.previous);
-        unsent = keys -> repeats.removedByMerges() == 0 ? keys : repeats.unsentAmong(keys, arrivals.previous, compared);
+        unsent = keys -> repeats.unsentAmong(keys, arrivals.previous, compared);
+        unrepeated = keys -> repeats.unrepeatedAmong(keys, arrivals.previous, compared);
         DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
         // A file that was opened for comparing may have had fewer columns.
         Replacement built = table.widenedAt() > upload.base()

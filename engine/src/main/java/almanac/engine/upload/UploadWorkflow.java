@@ -283,7 +283,7 @@ final class UploadWorkflow {
         }
         file = WholeFileChanges.counted(node, workshop.local(), upload, table, file, /* areNeeded= */ false);
         if (file.leavesTraces()
-                && new HiddenChanges(node, upload, table, next::unsentAmong)
+                && new HiddenChanges(node, upload, table, next::unrepeatedAmong)
                         .areIn(work.replacement().fileOver(work.table()))) {
             file = file.hidingChanges();
         }

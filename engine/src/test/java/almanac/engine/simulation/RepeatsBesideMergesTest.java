@@ -35,7 +35,14 @@ class RepeatsBesideMergesTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = ' ',
-            value = {"k0,merged,0 false", "k0,merged,0 true", "k0,,1 false", "k0,,1 true", "added,1,0 false"})
+            value = {
+                "k0,merged,0 false",
+                "k0,merged,0 true",
+                "k0,,1 false",
+                "k0,,1 true",
+                "added,1,0 false",
+                "k150,merged,0 false"
+            })
     void lastFileIsARepeatThoughAMergeComesMeanwhile(String merged, boolean isJustBeforeTheCommit) {
         inEachForm(
                 isJustBeforeTheCommit,
