@@ -1,6 +1,6 @@
 # A new file counted as a repeat if merges hid its changes
 
-Names: r4-core-1
+Names: r4-core-1, r4-vundo-1
 State: fixed
 
 ## Who found it
@@ -28,3 +28,4 @@ The builder reads the named keys at the base, only for a file that would otherwi
 `RepeatsBesideMergesTest.fileWhoseChangesAMergeHidesIsANewOne`, which fails without the fix. Its neighbour holds that true repeats remain.
 
 The first form of the fix missed true repeats in 3 of 120 seeds, since a built file has the merge's row wherever the upload repeats its base's. Those keys now count as equal.
+A tester of the fix, also a model, showed on real processes that it missed them beside an added column too (r4-vundo-1). The base's rows are now widened first. No scripted test reaches the branch in `CatchUp`.

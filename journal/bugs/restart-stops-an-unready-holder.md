@@ -23,7 +23,7 @@ An unready node that has loaded copies comes after the other unready ones. Its t
 
 `--force` is now needed where only the restart of such a node can bring the pointer service back, or make another serving node ready. The command says so at once. It then gives up after a minute in the first case, and waits in the second.
 
-A tester of the fix, also a model, showed two such cases (r4-vstore-1). With the map out of reach the command exits with 7 after a minute, and two unready holders of one table wait for each other. The command names `--force` at once. We kept the refusal, since it can't lend a copy then.
+A tester of the fix, also a model, showed two such cases (r4-vstore-1). The earlier build had revived both within 31 s. We kept the refusal, since it can't lend a copy then.
 
 ## Test
 

@@ -355,6 +355,33 @@ class BackupTest {
                 .contains("jug,12");
     }
 
+    @Test
+    void failedRecoveryRefusesAnotherForkUntilTheStoreIsEmptied() throws Exception {
+        started("left", "").down();
+        FrozenFormatsTest.copy(almanac.home().resolve("left"), almanac.home().resolve("right"));
+        for (String fork : List.of("left", "right")) {
+            LocalCluster cluster = LocalCluster.open(almanac.home().resolve(fork));
+            clusters.add(cluster);
+            cluster.up();
+            connect(cluster, cluster.config().adminToken()).table("acme/prices").replace(file(fork));
+            almanac.ok("backup saved-" + fork + " --dir " + fork);
+            cluster.killAll();
+        }
+        LocalCluster cluster = init("new", "");
+        Path node = Files.createDirectory(cluster.config().folder().resolve("node-1"));
+        Path obstacle = Files.createSymbolicLink(node.resolve("pointer"), node.resolve("nowhere"));
+        almanac.run("recover saved-left --dir new").expect(Exit.FAILED);
+        Files.delete(obstacle);
+
+        Installation.Result refused = almanac.run("recover saved-right --dir new");
+        assertThat(refused.expect(Exit.FAILED).err()).contains("Empty the store");
+
+        Files.move(node, almanac.home().resolve("emptied"));
+        almanac.ok("recover saved-right --dir new");
+        assertThat(export(connect(cluster, cluster.config().adminToken()).table("acme/prices")))
+                .contains("k7,right7");
+    }
+
     /** The store node has its own copy of the folder, and so of the secret, as on a separate machine. */
     @Test
     void recoveryThatFailsInItsLastStepsCanBeRunAgainBesideTheSameStoreNodes() throws Exception {

@@ -7,6 +7,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.SliceReader;
 import almanac.format.cells.Key;
+import almanac.format.cells.Row;
 import almanac.format.keyed.KeyBatch;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Slice;
@@ -45,12 +46,25 @@ public record SomeKeys(
         });
     }
 
-    /** Those whose rows differ between two files, within the same bound. */
-    public SomeKeys differingIn(FileLayer one, FileLayer other) {
+    /** Those whose rows differ between a file and an earlier table's, within the same bound. Columns that the earlier table lacked count as empty. */
+    public SomeKeys differingIn(FileLayer one, Table earlier) {
+        FileLayer other = earlier.base().file();
+        int[] sources = table.schema().cellsIn(earlier.schema());
         return picked(one.stack().likelyBytesOf(1) + other.stack().likelyBytesOf(1), some -> {
             List<byte @Nullable []> rows = some.rowsIn(one);
             List<byte @Nullable []> others = some.rowsIn(other);
-            return some.where(index -> !Arrays.equals(rows.get(index), others.get(index)));
+            return some.where(index -> {
+                Row was = Row.decode(others.get(index), earlier.schema().cellCount());
+                Row row = Row.decode(rows.get(index), sources.length);
+                if (row == null || was == null) {
+                    return row != null || was != null;
+                }
+                List<String> cells = was.texts();
+                return !row.texts()
+                        .equals(Arrays.stream(sources)
+                                .mapToObj(at -> at < 0 ? "" : cells.get(at))
+                                .toList());
+            });
         });
     }
 

@@ -34,8 +34,6 @@ record HiddenChanges(Node node, Upload upload, Table table, UnaryOperator<List<K
         if (then == null || !then.exists()) {
             return named.list().size();
         }
-        return unrepeated
-                .apply(named.differingIn(sent, then.base().file()).list())
-                .size();
+        return unrepeated.apply(named.differingIn(sent, then).list()).size();
     }
 }

@@ -4,11 +4,13 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +52,19 @@ class RepeatsBesideMergesTest {
                                 .getLast()
                                 .first())
                         .isNotNull());
+    }
+
+    @Test
+    void lastFileIsARepeatThoughAMergeAndAColumnComeMeanwhile() {
+        inEachForm(false, scene -> {
+            scene.replace("", file(200, OLD));
+            Scene.OpenUpload replace = scene.open("", file(200, OLD));
+            scene.call(
+                    engine -> engine.builder().uploads().addColumns(Scene.TABLE, new Caller("", "add"), List.of("b")));
+            scene.replace("mode=merge", "id,a,b", "k0,merged,1");
+
+            assertThat(replace.finish().first()).isNotNull();
+        });
     }
 
     private static void inEachForm(boolean holdsTheCommit, Consumer<Scene> script) {

@@ -231,11 +231,11 @@ public final class Recovery {
         }
     }
 
-    /** Another line's objects may have the names of this one's, and a name that is taken may keep its content. */
+    /** Another line's or fork's objects may have the names of this one's, and a name that is taken may keep its content. */
     private void begin(ClusterConfig cluster, Unfinished.Secrets secrets, CompressingStore store, PeerNetwork network)
             throws IOException {
         Unfinished mark = Unfinished.of(cluster);
-        String line = header.lineage().line();
+        String line = header.lineage().spans().getLast().branch();
         if (Preflight.isMarked(store, cluster, network)) {
             throw inUse(cluster);
         }
