@@ -218,17 +218,24 @@ public final class MergeBuilder {
             if (oldOut != null) {
                 oldOut.saveIfMany();
             }
+            long erased = erasedAmong(slice, rest.subList(0, old.size()), old);
+            namedErased += erased;
             next += old.size();
         }
-        if (table.base().file().erasedRows() > 0) {
-            Values notes = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
-                    .find(Run.layers(table.base().notes()), slice, KeyBatch.of(keys));
-            long erased = node.compute(() -> IntStream.range(0, keys.size())
-                    .mapToObj(notes::get)
-                    .filter(noted -> noted != null && Notes.areOfErasedRow(noted, schema.cellCount()))
-                    .count());
-            namedErased += erased;
+    }
+
+    /** A row that a purge put back still has the notes of an erased one. */
+    private long erasedAmong(Slice slice, List<Key> keys, List<byte @Nullable []> old) {
+        if (table.base().file().erasedRows() == 0) {
+            return 0;
         }
+        Values notes = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
+                .find(Run.layers(table.base().notes()), slice, KeyBatch.of(keys));
+        return node.compute(() -> IntStream.range(0, keys.size())
+                .filter(index -> old.get(index) == null)
+                .mapToObj(notes::get)
+                .filter(noted -> noted != null && Notes.areOfErasedRow(noted, schema.cellCount()))
+                .count());
     }
 
     /** Of as many of the first keys as fit in a few megabytes. */

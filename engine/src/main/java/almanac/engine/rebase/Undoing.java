@@ -19,6 +19,7 @@ import almanac.format.rule.Trace;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -85,9 +86,7 @@ final class Undoing {
         List<Trace> traces = keys.tracesAfter(terms.base() - 1);
         Values notes = keys.find(Run.layers(Overlaid.beneath(replacement.notes(), overlaid.notes())));
         Values held = keys.find(Run.layers(keys.table().snapshot().edits()));
-        FileLayer file = replacement.file();
-        List<byte @Nullable []> rows =
-                keys.rowsIn(file.withDifferences(Overlaid.beneath(file.differences(), overlaid.differences())));
+        List<byte @Nullable []> rows = keys.rowsIn(fileWithoutMerges());
         Replay replay = new Replay(replacement.schema(), replacement.presumed(), terms, sources);
         Map<Key, Replay.State> soFar = resumable(keys, traces, replay);
         List<Replay.OfKey> replays = new ArrayList<>();
@@ -152,9 +151,16 @@ final class Undoing {
     /** How many of them a purge had taken out of the file that comes back. */
     long erasedAmong(SomeKeys named) {
         Values notes = named.find(replacement.file().erasedRows() == 0 ? List.of() : Run.layers(replacement.notes()));
-        return IntStream.range(0, named.list().size())
-                .mapToObj(notes::get)
-                .filter(noted -> noted != null && Notes.areOfErasedRow(noted, tableCells))
-                .count();
+        SomeKeys noted = named.where(index -> {
+            Value stored = notes.get(index);
+            return stored != null && Notes.areOfErasedRow(stored, tableCells);
+        });
+        // A row that a purge put back still has such notes.
+        return noted.list().isEmpty() ? 0 : Collections.frequency(noted.rowsIn(fileWithoutMerges()), null);
+    }
+
+    private FileLayer fileWithoutMerges() {
+        FileLayer file = replacement.file();
+        return file.withDifferences(Overlaid.beneath(file.differences(), overlaid.differences()));
     }
 }
