@@ -165,3 +165,14 @@ A model that wrote none of the first six compared them with 96c6bcdd, and rows 6
 | `FullStoreTest` | Rightly changed, because the real store compresses the zeros that it no longer counts. It is stricter about the erasure and other tables. It doesn't measure a real disk |
 | `FrozenFormatsTest` | Rightly changed, because `line`, `kept_versions`, `undoable` and `bytes` may vary only after a recovery, which keeps no history. Copies with unpacked rows are made anew on purpose |
 | `DamagedTablesTest` | Rightly changed, because giving up history now needs the option. Both the refusal and the cases that need no option are tested |
+
+## Changes for release 0.3.0
+
+Models that wrote none of these judged them by reading.
+
+| Test | Verdict |
+|---|---|
+| `FrozenFormatsTest` no longer compares `last_read` | Rightly changed, because the replay's own reads set that time. `ActivityTest` covers it |
+| `Replaced.checkRepeat` after r4-core-1 | Stricter overall. It excuses a missed repeat only where the base may have left the history |
+| `StrandedNodesTest`, the replaced admin token | Rightly changed, but it would not notice HTTP or RESP dropping their own check of the token |
+| `ReplayTest` (merges of 13, 9 and 13), and `Auditor` (a vacated name of version 0) | Not judged |

@@ -7,7 +7,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 |---|---|---|
 | testing-after-the-preview: a log with flipped bits vanished | fixed | Ran. saved-record-taken-for-torn.md |
 | testing-after-the-preview: `clean` as a trouble after a reboot | within the promises (invariant 13) | Read only. Rounds fail during the outage, and the trouble ends with the next round, at most 30 s later |
-| LEADS members: a join that can't commit voids a pledge | open | Ran three members in one process. An earlier fix had narrowed it to the first 0.9 s of a stall. join-that-cannot-commit.md |
+| LEADS members: a join that can't commit voids a pledge | fixed | Ran three members in one process. join-that-cannot-commit.md |
 | LEADS members: pointer nodes that never ran | fixed | Earlier, 152d24b1. I ran RemovalsTest |
 | LEADS members: a spare with a dead disk | fixed | Earlier, fd9f0025, by the earlier fixer's reading. Not run |
 | LEADS members: a store node with a dead disk | fixed | Earlier. dead-disk-under-a-live-process.md. Not run again |
@@ -201,5 +201,15 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | client-REPORT: failed lookups beside a frozen node | partly tried; no bug found | Ran three nodes with every role, one frozen for 15 s, beside 19 uploads. All 5,115 lookups over plain HTTP at the other two were answered, within 0.2 s. The Java client and shards were not tried |
 | RECORDED second-save-misses-its-clash | open | Ran on 0.2.0 and this build. old-note-misses-its-clash |
 | r3 client-REPORT: a failed sync pass takes a later base | open | A test shows it. failed-pass-loses-its-base |
-| r3 client-REPORT: Cancel during "Changing rows back" | fixed | Only read. The button is gone there. No test and no journal file |
+| r3 client-REPORT: Cancel during "Changing rows back" | fixed | cancel-that-stopped-nothing.md |
 | r3 client-REPORT: a save ends a deadline unsaid if no builder answers | within the promises | Only read. docs/use/edits.md: "Any later edit of the key cancels that" |
+| r4 core-REPORT: a patch that blanks a cell ends if an odd file lacks that column | within the promises | Seen once. The API says that an empty cell never keeps an upload from removing its column |
+| r4 core-REPORT: an open merge goes by the names at its commit after a swap of columns | within the promises | Seen. The tests of columns intend it |
+| r4 core-REPORT: three lookups with a future token got `unavailable` in a new cluster's first seconds | not tried | Not traced. That recorder no longer counts its first 10 s as calm |
+| r4 client-REPORT: `Outcome.ofRetry` says `Refused` for a committed `Csv.ofOutput` whose rerun prints other bytes | not tried | A tester read it |
+| `almanac_erasure_pending_tables` is still 0 for 1.5 s after a purge | within the promises | Seen twice. Gauges are sampled every 2 s, and docs/run/erasing.md now says so |
+| r4-vstore-2: the cleaner may delete an unreadable pack that holds the snapshot of a kept version | not shown | It looks real in `Marks.add`. The pack stayed in five runs on real processes and in the simulation, and nobody found out why |
+| A failed recovery is run again from another fork | fixed | recovery-rerun-from-another-fork.md |
+| A recovered builder inherits the mark of a failed disk | not real | Ran with a planted mark. A builder sets its own every 250 ms |
+| Backups of 0.2.0 and its preview keep the ids of retired nodes, which the recovered cluster then can't add | not tried | Only read |
+| A table that was only merged into shows a `last_replace` after a recovery | not tried | Seen once. By reading, `Recovery.place` drops the count of merges |

@@ -65,6 +65,19 @@ The README's steps and the demo passed on 098d9952, from a fresh clone with an e
 
 A model that wrote none of them [judged the changed tests](changed-tests.md#a-second-review). Another judged the changes of `RetentionTest` and `UpkeepTest` right.
 
+## The fourth testing
+
+Its finds have names that begin with `r4-`.
+
+| Tester | Build | Found | Held |
+|---|---|---|---|
+| The core | 5f954a36 | 1, a loss | 201,176 recorded requests under 54 faults. Of the promises, 159 held in whole or in part, 2 broke, and **223 were not checked** |
+| Clients, connectors and the page | 5f954a36 | 4, and two leads that proved real | About 400,000 lookups through three releases' Java clients, and 59 uploads with 118 kills |
+| The operator's tools | 5f954a36 | None, in half the time | Erasure on every node, and upgrades from two releases |
+| Fixes of the clients and sync | 0dba8d2f | 4. Two are costs of fixes, one is a new wait, and one a remainder | About 50 failed passes, and two syncs under 29 kills |
+| Fixes of the store, the cleaner and restarts | 9bde90c8 | A cost of a fix, and a lead | Forced starts, and purges with a store node away |
+| Fixes of undos and repeats | f6e28756 | 1, new | Seven undos over long logs equalled their twins |
+
 ## Fresh seeds
 
 Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer: [`TwinsTest`'s 7200156](bugs/empty-partitions-multiplied.md), and [`promisesHoldWhereFeedsMeet`'s 7100216](bugs/purge-repeated-its-rounds.md). Both causes are fixed.

@@ -1,7 +1,7 @@
 # A row that a purge put back was taken off the count of erased rows twice
 
 Names: r4-erased-row-count
-State: open
+State: fixed
 
 ## Who found it
 
@@ -27,4 +27,4 @@ An undo reads the rows of the merged keys that have such notes. A stored count t
 
 `ErasedRowCountTest`.
 
-Both cases fail without the change and pass with it. The seed still fails with it, at 9221 ms: the engine denies a repeat that the model demands. That has not been traced.
+Both cases fail without the change and pass with it. The seed then met the first form of [another fix](r4-core-1.md), and passes since that was mended.

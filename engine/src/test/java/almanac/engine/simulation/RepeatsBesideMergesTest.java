@@ -59,6 +59,7 @@ class RepeatsBesideMergesTest {
         inEachForm(false, scene -> {
             scene.replace("", file(200, OLD));
             Scene.OpenUpload replace = scene.open("", file(200, OLD));
+            scene.auditor.stop();
             scene.call(
                     engine -> engine.builder().uploads().addColumns(Scene.TABLE, new Caller("", "add"), List.of("b")));
             scene.replace("mode=merge", "id,a,b", "k0,merged,1");
