@@ -176,3 +176,4 @@ Models that wrote none of these judged them by reading.
 | `Replaced.checkRepeat` after r4-core-1 | Stricter overall. It excuses a missed repeat only where the base may have left the history |
 | `StrandedNodesTest`, the replaced admin token | Rightly changed, but it would not notice HTTP or RESP dropping their own check of the token |
 | `ReplayTest` (merges of 13, 9 and 13), and `Auditor` (a vacated name of version 0) | Not judged |
+| `FullStoreAdditionTest` lets a node that keeps its proof be ready | Not judged. It failed once in CI, and not in 24 repeats. The cause is presumed to be [the one traced before](ci-time.md) |

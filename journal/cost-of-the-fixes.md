@@ -61,7 +61,7 @@ Bold figures in the table miss a guard. A p99 is that of the worst 10 s, on the 
 so the machine was too busy for their figures to be trusted. No request failed or was refused while measuring.
 No answer was wrong or lost, of about 32.8 million checked in each run.
 
-Every run of both commits took over the target's limit of 8 s. The older commit did not repeat the 6.7 s of [docs/performance.md](../docs/performance.md#the-main-job) either, so these times don't compare with that figure.
+Every run of both commits took over the target's limit of 8 s. The older commit did not repeat the 6.7 s of [its earlier runs](main-job-runs.md) either, so these times don't compare with that figure.
 
 ## 930cc359 beside 96c6bcdd
 
@@ -78,3 +78,18 @@ The ranges overlap, so this shows neither a cost nor a gain.
 
 The same job took 11.59, 8.74 and 7.25 s, in turn with 10.49, 11.53 and 7.17 s on 96c6bcdd. No run had a wrong answer among its 32.8 million.
 The host was noisy during the first two pairs, which missed the guards of latency, so these runs neither show a cost nor rule one out.
+
+## Release 0.3.0
+
+A model ran the same job on 6c5a8310 and 96c6bcdd in turn. No answer was wrong or lost, of about 32.7 million in each run.
+
+| Commit | Live, s | Lookup p99, ms | Edit visible p99, ms | Waited for the host, CPU s |
+|---|---|---|---|---|
+| 96c6bcdd | 8.69 | **6.1** | **195** | 74 |
+| 6c5a8310 | 7.70 | 3.9 | 63 | 20 |
+| 96c6bcdd | 7.14 | 3.7 | 53 | 10 |
+| 6c5a8310 | 7.55 | 4.4 | 62 | 3 |
+| 96c6bcdd | 9.45 | **8.5** | **101** | 136 |
+| 6c5a8310 | 7.48 | 4.5 | 81 | 3 |
+
+The older commit's one calm run was 0.4 s faster than the release's, so the fixes may cost about 5%. One run doesn't settle that.

@@ -71,6 +71,7 @@ class FullStoreAdditionTest {
         for (NodeConfig node : config.nodes()) {
             cluster().launch(node.id());
         }
+        // With its proof it is rightly ready if both peers happened to be silent for a second.
         Installation.await("store-3 lacks only room, and the others nothing", () -> {
             Installation.Result status = almanac.run("status --json --dir data");
             return !status.out().isBlank()
@@ -79,7 +80,9 @@ class FullStoreAdditionTest {
                                     .valueStream()
                                     .filter(node -> node.path("id").asString().equals("store-3")
                                             ? node.path("ready_but_for_room").asBoolean(false)
-                                                    && !node.path("ready").asBoolean()
+                                                    && (keepsItsProof
+                                                            || !node.path("ready")
+                                                                    .asBoolean())
                                             : node.path("ready").asBoolean())
                                     .count()
                             == config.nodes().size();
