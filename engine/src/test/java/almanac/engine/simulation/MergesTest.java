@@ -79,6 +79,31 @@ class MergesTest {
     }
 
     @Test
+    void patchedRowThatARestoreLeftWholeStaysSoUntilAMergeNamesIt() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a,b", "x,1,restored", "y,1,1");
+            long deleted = scene.delete("x");
+            long base = scene.replace("overwrite_edits=true", "id,a,b", "x,2,patched", "y,2,2")
+                    .version();
+            scene.patch("x", "a=edited");
+            scene.send(scene.auditor.ask(scene.ledger, new Intent.Restore(deleted, base, false, false)));
+            assertThat(scene.rows()).containsExactly("x,edited,patched", "y,1,1");
+
+            scene.replace("mode=merge", "id,a,b", "y,3,3");
+            assertThat(scene.rows()).containsExactly("x,edited,patched", "y,3,3");
+
+            UploadResult replace = scene.replace("", "id,a,b", "x,4,4", "y,4,4");
+            assertThat(scene.rows()).containsExactly("x,edited,4", "y,4,4");
+            scene.undo(replace);
+            assertThat(scene.rows()).containsExactly("x,edited,patched", "y,3,3");
+
+            scene.replace("mode=merge", "id,a,b", "x,1,restored");
+            assertThat(scene.rows()).containsExactly("x,edited,restored", "y,3,3");
+            scene.settle();
+        });
+    }
+
+    @Test
     void neitherDifferencesNorNotesPileUp() {
         Scene.nightly(scene -> {
             scene.replace("", file(300, VALUE));
