@@ -175,5 +175,6 @@ Models that wrote none of these judged them by reading.
 | `FrozenFormatsTest` no longer compares `last_read` | Rightly changed, because the replay's own reads set that time. `ActivityTest` covers it |
 | `Replaced.checkRepeat` after r4-core-1 | Stricter overall. It excuses a missed repeat only where the base may have left the history |
 | `StrandedNodesTest`, the replaced admin token | Rightly changed, but it would not notice HTTP or RESP dropping their own check of the token |
-| `ReplayTest` (merges of 13, 9 and 13), and `Auditor` (a vacated name of version 0) | Not judged |
+| `ReplayTest` (merges of 13, 9 and 13) | Rightly changed. By the rule, the second 13 is the value from before the agreement, so it clashes and the edit stands. The old test demanded the loss that a gap caused. Merges of 12, 9 and 13 still must settle the edit. The change left no test of a gap after a logged merge, so `editWhoseAgreementReachesIntoAGapComesBack` was added |
+| `Auditor` (a vacated name of version 0) | As strict. The check of expiry that such a name skips never ran for it, since it has no version to expire. Its pointer may still be deleted only at version 0, and now only once it has been vacated |
 | `FullStoreAdditionTest` lets a node that keeps its proof be ready | Not judged. It failed once in CI, and not in 24 repeats. The cause is presumed to be [the one traced before](ci-time.md) |

@@ -28,4 +28,6 @@ The builder reads the named keys at the base, only for a file that would otherwi
 `RepeatsBesideMergesTest.fileWhoseChangesAMergeHidesIsANewOne`, which fails without the fix. Its neighbour holds that true repeats remain.
 
 The first form of the fix missed true repeats in 3 of 120 seeds, since a built file has the merge's row wherever the upload repeats its base's. Those keys now count as equal.
-A tester of the fix, also a model, showed on real processes that it missed them beside an added column too (r4-vundo-1). The base's rows are now widened first. No scripted test reaches the branch in `CatchUp`.
+A tester of the fix, also a model, showed on real processes that it missed them beside an added column too (r4-vundo-1). The base's rows are now widened first, and `lastFileIsARepeatThoughAMergeAndAColumnComeMeanwhile` fails without that.
+
+`differenceThatAMergeHidesJustBeforeTheCommitIsANewFile` has the merge come after the builder has judged the file. It fails without the branch in `CatchUp`.

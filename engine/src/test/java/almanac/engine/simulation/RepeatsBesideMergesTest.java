@@ -2,17 +2,21 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether a replace is a repeat goes by the file that was sent, whatever merges have made of it. */
 class RepeatsBesideMergesTest {
@@ -31,6 +35,32 @@ class RepeatsBesideMergesTest {
 
             assertThat(results.getLast().first()).isNull();
             assertRefused(ErrorCode.CONFLICT, () -> scene.undo(results.getFirst()));
+        });
+    }
+
+    /** The builder has judged the file by then, so the committer is the first to see that it changes nothing. */
+    @ParameterizedTest
+    @ValueSource(strings = {"k0,merged,0", "k0,new,0", "k0,,1"})
+    void differenceThatAMergeHidesJustBeforeTheCommitIsANewFile(String merged) {
+        Scene.nightly(scene -> {
+            String[] changed = file(200, OLD);
+            changed[1] = "k0,new";
+            scene.replace("", file(200, OLD));
+            Scene.OpenUpload replace = scene.open("", changed);
+            String builder = scene.front.id;
+            Network.Hold commit = scene.network.holdRequests(
+                    starting("Write").and(message -> message.from().equals(builder) && hasAllParts(scene)));
+            CompletableFuture<UploadResult> sent = scene.outside.spawn(replace::finish);
+            scene.cluster.within(5000, "the builder's rounds are done", () -> commit.count() > 0);
+            scene.front = scene.cluster.machine("build-2");
+            UploadResult merge = scene.replace("mode=merge&delete_column=gone", "id,a,gone", merged);
+            commit.release();
+
+            UploadResult result = scene.outside.await(sent);
+
+            assertThat(result.rebasedMerges()).isOne();
+            assertThat(result.first()).isNull();
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(merge));
         });
     }
 
@@ -66,6 +96,13 @@ class RepeatsBesideMergesTest {
 
             assertThat(replace.finish().first()).isNotNull();
         });
+    }
+
+    /** Whether the upload on version 1 has been asked to commit. */
+    private static boolean hasAllParts(Scene scene) {
+        return scene.cluster.pointers.names(Upload.FAMILY).stream()
+                .map(id -> scene.cluster.pointers.get(Upload.FAMILY, id))
+                .anyMatch(upload -> upload.base() == 1 && upload.progress().state() != Upload.State.OPEN);
     }
 
     private static void inEachForm(boolean holdsTheCommit, Consumer<Scene> script) {

@@ -90,6 +90,14 @@ class ReplayTest {
         assertThat(priceAfterUndo("14")).isEqualTo("14");
     }
 
+    @Test
+    void editWhoseAgreementReachesIntoAGapComesBack() {
+        merge("9", "", false);
+        trace = trace.then(stored(new Value(Layer.Kind.INSERTS, SETTLED_BY_OLD_MERGE), ++version));
+
+        assertThat(priceAfterUndo("12")).isEqualTo("9");
+    }
+
     /** The undone file had 9, and the only merge, of version 4, has 13. */
     @Test
     @KnownBug("undo-leaves-a-settled-edit")
