@@ -44,6 +44,13 @@ since nodes [keep proof](proof.md), that one was rightly ready, because its peer
 
 Four classes at once on four cores are a cheap way to find such tests.
 
+Later it failed in two whole runs of CI, once in each of its two cases. I presumed the same cause, and let the node with proof be ready. That was a wrong guess, since the second failure was in the case without proof.
+The counts of objects in passing runs gave the lead: the empty node had one that the others lacked. At its start a serving node saves the end of its last run, and the two full nodes refuse that put.
+If one of them first compares itself with the third after that, it [rightly stays unready](bugs/full-stores-stay-unready.md), and the test waits for ever. Starting `store-2` 20 s late showed this, and in the other case a node that was ready by its proof.
+`cluster add store` worked in both states. CI keeps no node's status, so that these were its failures is an inference.
+
+Now the two full nodes are ready before the third starts, and a third that has done without its peers is started again. It must be unready in both cases, as before. The test passed 18 runs, three at once on four cores.
+
 ## Idle clusters fill the machine
 
 With 4,000 tests CI took 17 to 20 minutes here, and 26 on a slower host. There it failed twice, each time in tests that had passed here. I am a model, and sampled every process of one run.

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,40 +59,44 @@ class FullStoreAdditionTest {
         }
         cluster().kill("store-3");
         upload();
-        ClusterConfig config = set("store_capacity_bytes", dataBytesOf("store-1"));
+        set("store_capacity_bytes", dataBytesOf("store-1"));
         cluster().down();
-        if (keepsItsProof) {
-            // With proof that it has lost nothing, it would be ready before peers that are slow to start.
-            cluster().launch("node-1");
-            cluster().launch("store-2");
-            cluster().start("store-1");
-        } else {
+        if (!keepsItsProof) {
             proofsOf("store-3").forget();
         }
-        for (NodeConfig node : config.nodes()) {
-            cluster().launch(node.id());
+        // Puts that these two refuse stay on store-3. One that met such a put as it started would lack room too.
+        for (String id : List.of("node-1", "store-1", "store-2")) {
+            cluster().launch(id);
         }
-        // With its proof it is rightly ready if both peers happened to be silent for a second.
+        cluster().start("store-1");
+        cluster().start("store-2");
+        cluster().launch("store-3");
         Installation.await("store-3 lacks only room, and the others nothing", () -> {
-            Installation.Result status = almanac.run("status --json --dir data");
-            return !status.out().isBlank()
-                    && status.json()
-                                    .path("nodes")
-                                    .valueStream()
-                                    .filter(node -> node.path("id").asString().equals("store-3")
-                                            ? node.path("ready_but_for_room").asBoolean(false)
-                                                    && (keepsItsProof
-                                                            || !node.path("ready")
-                                                                    .asBoolean())
-                                            : node.path("ready").asBoolean())
-                                    .count()
-                            == config.nodes().size();
+            if (keepsItsProof && nodesThatSay("ready").contains("store-3")) {
+                // With its proof it does without peers that take a second to answer. That isn't the case under test.
+                cluster().kill("store-3");
+                cluster().launch("store-3");
+            }
+            return nodesThatSay("ready_but_for_room").contains("store-3")
+                    && nodesThatSay("ready").equals(Set.of("node-1", "store-1", "store-2"));
         });
 
         almanac.ok("cluster add --dir data --force store");
 
         assertThat(cluster().config().with(Role.STORE)).hasSize(4);
         assertThat(almanac.ok("export acme/t0 --dir data").out().lines()).hasSize(1 + ROWS);
+    }
+
+    private Set<String> nodesThatSay(String flag) throws IOException, InterruptedException {
+        Installation.Result status = almanac.run("status --json --dir data");
+        return status.out().isBlank()
+                ? Set.of()
+                : status.json()
+                        .path("nodes")
+                        .valueStream()
+                        .filter(node -> node.path(flag).asBoolean(false))
+                        .map(node -> node.path("id").asString())
+                        .collect(Collectors.toSet());
     }
 
     private ProofFolder proofsOf(String id) {
