@@ -64,21 +64,23 @@ class FullStoreAdditionTest {
         if (!keepsItsProof) {
             proofsOf("store-3").forget();
         }
-        // Puts that these two refuse stay on store-3. One that met such a put as it started would lack room too.
-        for (String id : List.of("node-1", "store-1", "store-2")) {
-            cluster().launch(id);
-        }
-        cluster().start("store-1");
-        cluster().start("store-2");
-        cluster().launch("store-3");
+        // Puts that the full nodes refuse stay on store-3. One that met such a put as it started would lack room too.
+        LocalCluster cluster = cluster();
+        cluster.launch("node-1");
+        cluster.launch("store-2");
+        cluster.start("store-1");
+        cluster.start("store-2");
+        cluster.launch("store-3");
         Installation.await("store-3 lacks only room, and the others nothing", () -> {
-            if (keepsItsProof && nodesThatSay("ready").contains("store-3")) {
+            Installation.Result status = almanac.run("status --json --dir data");
+            Set<String> ready = nodesThatSay("ready", status);
+            if (keepsItsProof && ready.contains("store-3")) {
                 // With its proof it does without peers that take a second to answer. That isn't the case under test.
-                cluster().kill("store-3");
-                cluster().launch("store-3");
+                cluster.kill("store-3");
+                cluster.launch("store-3");
             }
-            return nodesThatSay("ready_but_for_room").contains("store-3")
-                    && nodesThatSay("ready").equals(Set.of("node-1", "store-1", "store-2"));
+            return nodesThatSay("ready_but_for_room", status).contains("store-3")
+                    && ready.equals(Set.of("node-1", "store-1", "store-2"));
         });
 
         almanac.ok("cluster add --dir data --force store");
@@ -87,8 +89,7 @@ class FullStoreAdditionTest {
         assertThat(almanac.ok("export acme/t0 --dir data").out().lines()).hasSize(1 + ROWS);
     }
 
-    private Set<String> nodesThatSay(String flag) throws IOException, InterruptedException {
-        Installation.Result status = almanac.run("status --json --dir data");
+    private static Set<String> nodesThatSay(String flag, Installation.Result status) {
         return status.out().isBlank()
                 ? Set.of()
                 : status.json()
