@@ -434,6 +434,19 @@ class UploadTest {
     }
 
     @Test
+    void aCommandRunsWithTheCallersLocaleAndJava() throws Exception {
+        Table table = cluster.client().table("acme/locale");
+        String upload = "upload acme/locale --from 'echo seen; echo \"${LC_ALL-unset}:$JAVA_HOME\"'";
+        // The launcher replaces the C locale, and looks for another Java if this one won't do.
+        String path = Path.of(System.getProperty("java.home"), "bin") + ":" + System.getenv("PATH");
+
+        almanac.ok(Map.of("JAVA_HOME", "/old", "PATH", path), upload);
+        assertThat(table.get("unset:/old", 1).row()).isPresent();
+        almanac.ok(Map.of("JAVA_HOME", "/older", "PATH", path, "LC_ALL", "C"), upload);
+        assertThat(table.get("C:/older", 2).row()).isPresent();
+    }
+
+    @Test
     void aLostReplyToAnUnsentFileIsSettledByTheSameCommand() throws Exception {
         almanac.write("unsent.csv", FILE);
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {

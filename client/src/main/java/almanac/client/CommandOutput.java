@@ -1,15 +1,16 @@
 package almanac.client;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A command's standard output, which fails in place of its end unless the command exits with 0. The command starts at the
  * first read, and is stopped if the stream is closed early. Its errors go where this program's do, unless they are redirected.
+ * As in a shell's pipeline, the output ends only once the command's children have closed it too.
  */
 public final class CommandOutput extends InputStream {
     /** What the command wrote may be only a part of its file. */
@@ -20,7 +21,7 @@ public final class CommandOutput extends InputStream {
     }
 
     private final ProcessBuilder command;
-    private volatile @Nullable Process process;
+    private volatile List<Process> pipeline = List.of();
 
     public CommandOutput(ProcessBuilder command) {
         this.command =
@@ -35,41 +36,54 @@ public final class CommandOutput extends InputStream {
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-        Process running = started();
-        int read = running.getInputStream().read(buffer, offset, length);
+        if (pipeline.isEmpty()) {
+            pipeline = start();
+            pipeline.get(0).getOutputStream().close();
+        }
+        int read = pipeline.get(pipeline.size() - 1).getInputStream().read(buffer, offset, length);
+        if (read < 0) {
+            requireSuccess();
+        }
+        return read;
+    }
+
+    /** Except on Windows, Java closes a process's output when that exits, though its children still write. So cat reads it. */
+    private List<Process> start() throws FailedException {
+        synchronized (command) {
+            Redirect output = command.redirectOutput();
+            try {
+                return File.separatorChar == '/'
+                        ? ProcessBuilder.startPipeline(List.of(command, new ProcessBuilder("cat")))
+                        : List.of(command.start());
+            } catch (IOException | IllegalArgumentException failure) {
+                throw new FailedException(String.valueOf(failure.getMessage()));
+            } finally {
+                // A pipeline leaves its own pipe there.
+                command.redirectOutput(output);
+            }
+        }
+    }
+
+    private void requireSuccess() throws IOException {
         try {
-            if (read < 0 && running.waitFor() != 0) {
-                throw new FailedException(
-                        "the command exited with " + running.exitValue() + ", so its output may not be whole");
+            for (Process process : pipeline) {
+                if (process.waitFor() != 0) {
+                    throw new FailedException(
+                            "the command exited with " + process.exitValue() + ", so its output may not be whole");
+                }
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The thread was interrupted.");
         }
-        return read;
-    }
-
-    private Process started() throws IOException {
-        Process running = process;
-        if (running == null) {
-            try {
-                running = command.start();
-            } catch (IOException failure) {
-                throw new FailedException(String.valueOf(failure.getMessage()));
-            }
-            process = running;
-            running.getOutputStream().close();
-        }
-        return running;
     }
 
     @Override
     public void close() {
-        Process running = process;
-        if (running != null) {
+        for (Process process : pipeline) {
             List<ProcessHandle> children =
-                    running.isAlive() ? running.descendants().toList() : List.of();
-            running.destroy();
+                    process.isAlive() ? process.descendants().toList() : List.of();
+            process.destroy();
             children.forEach(ProcessHandle::destroy);
         }
     }

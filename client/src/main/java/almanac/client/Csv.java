@@ -106,7 +106,7 @@ public final class Csv {
 
     /**
      * What a command writes to its standard output. It is run for each attempt, and unless it exits with 0 the call fails with
-     * {@code file_unreadable}.
+     * {@code file_unreadable}. What its children write there counts too, even after it has exited. Except on Windows, that needs {@code cat}.
      */
     public static Csv ofOutput(ProcessBuilder command) {
         return ofWhole(() -> new CommandOutput(command));

@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,6 +79,13 @@ final class Source implements AutoCloseable {
     static Source outputOf(String command, @Nullable FileFormat format) throws IOException {
         ProcessBuilder shell = new ProcessBuilder("bash", "-o", "pipefail", "-c", command)
                 .redirectInput(ProcessBuilder.Redirect.INHERIT);
+        // bin/almanac changes these for Java's sake, and passes the caller's values.
+        for (String name : List.of("LC_ALL", "JAVA_HOME")) {
+            String callers = System.getProperty("almanac.callers." + name);
+            if (callers != null) {
+                shell.environment().compute(name, (_, _) -> callers.isEmpty() ? null : callers);
+            }
+        }
         return new Source("the command's output", new CommandOutput(shell), null, format, /* mayEndUnnoticed= */ false);
     }
 

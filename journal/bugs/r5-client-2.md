@@ -1,0 +1,28 @@
+# `--from` ran its command in another locale than the caller's
+
+Names: r5-client-2
+State: fixed. No release had it
+
+## Who found it
+
+An independent tester, which is a model. Another model fixed it.
+
+## How it showed
+
+In the C locale, `--from "grep -v '^#' latin1.csv"` lost every row with an umlaut, and exited with 0. The same command in a pipe kept them.
+
+## Cause
+
+`bin/almanac` sets `LC_ALL=C.UTF-8` for Java's sake, and the command inherited that. So it did `JAVA_HOME`.
+
+## Fix
+
+The launcher passes the caller's values of both, and the command gets those. It changes no other variable.
+
+## Cost
+
+None.
+
+## Test
+
+`UploadTest.aCommandRunsWithTheCallersLocaleAndJava`, which fails without the fix.
