@@ -96,6 +96,7 @@ public final class Cleaner {
     private final Mender mender;
     private final OldUndos oldUndos;
     private final Suspects suspects = new Suspects();
+    private final Suspects suspectsOfKept = new Suspects();
     private final Clearances clearances = new Clearances();
     private final Absences absences;
     private Marks marks;
@@ -207,7 +208,8 @@ public final class Cleaner {
                 Stream.concat(lasting.keySet().stream(), bases.keySet().stream())
                         .collect(Collectors.toSet()),
                 window.endsPass(),
-                live);
+                live.unreadable(),
+                live.ofOneTable());
         nextWindow = window.next();
         isInFirstPass &= !window.endsPass();
         if (window.endsPass()) {
@@ -218,6 +220,8 @@ public final class Cleaner {
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
+        // A kept version may share a run with its table's present one, so no owner is ruled out for serving a table.
+        unnamed.removeAll(suspectsOfKept.among(lasting.keySet(), window.endsPass(), live.unreadableKept(), Set.of()));
 
         troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
         boolean isClean = false;

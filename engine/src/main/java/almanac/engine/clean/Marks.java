@@ -30,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -74,8 +73,12 @@ final class Marks {
         }
     }
 
-    /** @param reach null while its snapshot can't be read. Its data files stay all the same, as a past base's */
-    record KeptReach(Kept version, @Nullable Reach reach) {}
+    /**
+     * @param generation of a pointer that led to it. A move can put it in claims that are later than its end
+     * @param reach null while its snapshot can't be read. Its data files stay all the same, as a past base's
+     */
+    record KeptReach(
+            Kept version, long generation, @Nullable Reach reach) {}
 
     /**
      * What all the tables and pins reach.
@@ -84,6 +87,7 @@ final class Marks {
      * @param ofOneTable the owners that are known to serve just one of the tables that could be read
      * @param unreadable the snapshots whose reach is unknown, each with the generation of its pointer
      * @param unreadTables those whose present snapshots are among them
+     * @param unreadableKept the same for the snapshots of kept versions, whose data files are known
      */
     record Live(
             Set<Long> owners,
@@ -91,7 +95,8 @@ final class Marks {
             Set<Long> pastBases,
             Set<Long> ofOneTable,
             Map<FileRef, Long> unreadable,
-            Set<String> unreadTables) {
+            Set<String> unreadTables,
+            Map<FileRef, Long> unreadableKept) {
         /** Whether a snapshot that can't be read may be one of that table. */
         boolean mayHideFilesOf(String table) {
             return unreadTables.contains(table) || unreadable.containsValue(PIN);
@@ -99,7 +104,9 @@ final class Marks {
 
         /** A claim is numbered by the revision that opened it, so an unreadable snapshot names no later one. */
         boolean mayName(long claim) {
-            return owners.contains(claim) || unreadable.values().stream().anyMatch(generation -> claim <= generation);
+            return owners.contains(claim)
+                    || Stream.concat(unreadable.values().stream(), unreadableKept.values().stream())
+                            .anyMatch(generation -> claim <= generation);
         }
 
         boolean keepsDataFile(String name) {
@@ -145,7 +152,9 @@ final class Marks {
                     && !troubles.attempt(
                             READ,
                             pointer.name(),
-                            () -> tables.put(pointer.name(), reach(snapshot, table -> kept(table, known, horizon))))) {
+                            () -> tables.put(
+                                    pointer.name(),
+                                    reach(snapshot, table -> kept(table, pointer.generation(), known, horizon))))) {
                 tables.remove(pointer.name());
                 unreadable.put(snapshot, pointer.generation());
                 unreadTables.add(pointer.name());
@@ -196,8 +205,14 @@ final class Marks {
             Map<FileRef, Long> unreadable,
             Set<String> unreadTables,
             Horizon horizon) {
-        Live live =
-                new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable, unreadTables);
+        Live live = new Live(
+                new HashSet<>(),
+                new HashSet<>(),
+                new HashSet<>(),
+                new HashSet<>(),
+                unreadable,
+                unreadTables,
+                new HashMap<>());
         current.forEach(reach -> add(reach, horizon, live));
         if (!unreadable.isEmpty()) {
             live.owners().stream().filter(Ids::isRandom).forEach(live.ofOneTable()::add);
@@ -220,7 +235,11 @@ final class Marks {
         for (KeptReach kept : reach.kept()) {
             if (kept.version().endRevision() >= horizon.undo().expiredBefore()) {
                 keptEnds.add(kept.version().endRevision());
-                Optional.ofNullable(kept.reach()).ifPresent(its -> add(its, horizon, live));
+                if (kept.reach() == null) {
+                    live.unreadableKept().put(kept.version().snapshot(), kept.generation());
+                } else {
+                    add(kept.reach(), horizon, live);
+                }
             }
         }
         reach.past().stream()
@@ -294,24 +313,24 @@ final class Marks {
                 .toList();
     }
 
-    private List<KeptReach> kept(Table table, @Nullable Reach known, Horizon horizon) {
+    private List<KeptReach> kept(Table table, long generation, @Nullable Reach known, Horizon horizon) {
         List<KeptReach> read = known == null ? List.of() : known.kept();
         return table.lineage().keptSince(horizon.undo().expiredBefore()).stream()
                 .map(version -> read.stream()
                         .filter(each -> each.version().equals(version) && each.reach() != null)
                         .findAny()
-                        .orElseGet(() -> kept(version)))
+                        .orElseGet(() -> kept(version, generation)))
                 .toList();
     }
 
-    private KeptReach kept(Kept version) {
+    private KeptReach kept(Kept version, long generation) {
         try {
-            return new KeptReach(version, reach(version.snapshot(), _ -> List.of()));
+            return new KeptReach(version, generation, reach(version.snapshot(), _ -> List.of()));
         } catch (RuntimeException e) {
             if (!Damage.isLoss(e)) {
                 throw e;
             }
-            return new KeptReach(version, null);
+            return new KeptReach(version, generation, null);
         }
     }
 

@@ -20,11 +20,17 @@ final class Suspects {
 
     private final Map<FileRef, Bound> bounds = new HashMap<>();
 
-    /** Call it for every {@link Window}. {@code listed} are the owners in the round's listings, which came before its marks. */
-    Set<Long> among(Set<Long> listed, boolean endsPass, Marks.Live live) {
-        bounds.keySet().retainAll(live.unreadable().keySet());
+    /**
+     * Call it for every {@link Window}.
+     *
+     * @param listed the owners in the round's listings, which came before its marks
+     * @param unreadable the snapshots, each with the generation of its pointer
+     * @param ofOtherTables the owners that are known to serve just one table, which is not theirs
+     */
+    Set<Long> among(Set<Long> listed, boolean endsPass, Map<FileRef, Long> unreadable, Set<Long> ofOtherTables) {
+        bounds.keySet().retainAll(unreadable.keySet());
         Set<Long> suspects = new HashSet<>();
-        live.unreadable().forEach((snapshot, generation) -> {
+        unreadable.forEach((snapshot, generation) -> {
             Bound bound = bounds.computeIfAbsent(snapshot, _ -> new Bound());
             // The first pass may be older than the swap, and the second is not.
             if (bound.passes < 2) {
@@ -32,8 +38,7 @@ final class Suspects {
                 bound.passes += endsPass ? 1 : 0;
             }
             // An upload, a fold or a purge serves one table, though that may also be pinned.
-            bound.owners.removeIf(
-                    owner -> generation != Marks.PIN && live.ofOneTable().contains(owner));
+            bound.owners.removeIf(owner -> generation != Marks.PIN && ofOtherTables.contains(owner));
             // A claim's id is the revision that opened it.
             bound.owners.removeIf(owner -> !Ids.isRandom(owner) && owner > generation);
             suspects.addAll(bound.owners);

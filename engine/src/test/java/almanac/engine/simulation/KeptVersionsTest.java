@@ -4,18 +4,26 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.Tables;
+import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Settings;
+import almanac.engine.core.TableName;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Writes;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.ShareList;
 import almanac.format.bytes.Address;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions last for as long as they are promised. */
 class KeptVersionsTest {
@@ -29,9 +37,7 @@ class KeptVersionsTest {
                 scene.replace("", file(6, "again"));
             }
             scene.outside.sleep(5 * Scene.SHORT_HISTORY_MILLIS);
-            scene.cluster.machines.forEach(Machine::crash);
-            scene.cluster.machines.forEach(Machine::start);
-            scene.outside.sleep(2000);
+            restartAll(scene);
 
             for (long version = 1; version <= 3; version++) {
                 assertThat(Scene.lines(scene.outside.await(scene.export(version, 0))))
@@ -91,13 +97,112 @@ class KeptVersionsTest {
             scene.patch("k0", "a=3");
             scene.call(engine -> new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
             scene.cluster.objects.loseObject(ObjectNames.pack(lost.claim(), lost.pack()));
-            scene.cluster.machines.forEach(Machine::crash);
-            scene.cluster.machines.forEach(Machine::start);
-            scene.outside.sleep(2000);
+            restartAll(scene);
 
             assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.outside.await(scene.export(version, 0)));
             assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.restore(version));
         });
+    }
+
+    /** The edit is in an older segment than the snapshot, or in a run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keptVersionOutlastsReadErrorsThatAreLongerThanTheHistory(boolean isLarge) {
+        Settings.Sizes sizes = isLarge ? Scene.TINY : Settings.Sizes.DEFAULT;
+        Scene.play(2 * Scene.HOUR_MILLIS, Scene.DAY_MILLIS, sizes, 8, scene -> {
+            Unreadable kept = keepAnUnreadableVersion(scene);
+            scene.passHours(8);
+
+            assertReadableOnceMended(scene, kept);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadableKeptVersionIsNotGivenUpToEndAnErasure(boolean claimHasAList) {
+        Scene.play(Scene.DAY_MILLIS, 2 * Scene.DAY_MILLIS, Scene.TINY, 8, scene -> {
+            Unreadable kept = keepAnUnreadableVersion(scene);
+            if (!claimHasAList) {
+                scene.cluster.objects.loseObject(ShareList.nameOf(ObjectNames.owner(kept.segment())));
+            }
+            scene.call(engine -> engine.builder().purges().purge(kept.neighbour(), new Caller("", "purge")));
+            scene.outside.sleep(Scene.HOUR_MILLIS);
+
+            assertReadableOnceMended(scene, kept);
+            scene.cluster.within(
+                    Scene.HOUR_MILLIS,
+                    "the erasure is done",
+                    () -> scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, kept.neighbour().toString())
+                            .isDone());
+        });
+    }
+
+    @Test
+    void whatWasSparedForAnUnreadableKeptVersionGoesOnceThatHasExpired() {
+        Scene.play(Scene.HOUR_MILLIS, 4 * Scene.HOUR_MILLIS, Settings.Sizes.DEFAULT, 8, scene -> {
+            Unreadable kept = keepAnUnreadableVersion(scene);
+            scene.passHours(12);
+
+            assertThat(scene.cluster.objects.names(kept.segment())).isEmpty();
+        });
+    }
+
+    /** @param neighbour a dropped table that has rows in the segment too */
+    private record Unreadable(long version, String segment, TableName neighbour) {}
+
+    /** No cleaner has read that version, and no present version needs the segment that has its snapshot. */
+    private static Unreadable keepAnUnreadableVersion(Scene scene) {
+        scene.auditor.stop();
+        scene.replace("", file(6, "1"));
+        IntStream.range(0, 30).forEach(row -> scene.put("more" + row, "a=" + "x".repeat(100)));
+        long version = scene.patch("k0", "a=mine");
+        restartAll(scene);
+        scene.replace("overwrite_edits=true", file(6, "2"));
+        long claim = claimOf(scene, TABLE);
+        TableName neighbour = IntStream.range(0, 20)
+                .mapToObj(index -> new TableName("other", "t" + index))
+                .filter(table -> {
+                    scene.send(scene.upload(table, "", "id,a", "k,1"));
+                    boolean sharesTheClaim = claimOf(scene, table) == claim;
+                    scene.call(engine -> engine.tables().drop(table, new Caller("", "drop")));
+                    return sharesTheClaim;
+                })
+                .findFirst()
+                .orElseThrow();
+        restartAll(scene);
+        String segment = ObjectNames.segment(claim);
+        scene.cluster.within(
+                Scene.HOUR_MILLIS,
+                "the packs are joined",
+                () -> scene.cluster.objects.names(ObjectNames.PACKS).isEmpty());
+        // An upload copies the list of kept versions, but not their snapshots.
+        scene.replace("", file(6, "3"));
+        scene.call(engine -> new Writes(engine.node()).send(neighbour, new Operation.Relocate(Long.MAX_VALUE)));
+        scene.cluster.objects.condemn(segment);
+        restartAll(scene);
+        scene.call(engine -> new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
+        assertThatThrownBy(() -> scene.outside.await(scene.export(version, 0))).isInstanceOf(AlmanacException.class);
+        return new Unreadable(version, segment, neighbour);
+    }
+
+    private static void assertReadableOnceMended(Scene scene, Unreadable kept) {
+        scene.cluster.objects.mend(kept.segment());
+        assertThat(Scene.lines(scene.outside.await(scene.export(kept.version(), 0))))
+                .contains("k0,mine", "k1,1")
+                .hasSize(36);
+    }
+
+    private static long claimOf(Scene scene, TableName table) {
+        Pointer pointer = scene.cluster.pointers.get(Pointer.FAMILY, table.toString());
+        return ((Address.Packed) pointer.snapshot().address()).claim();
+    }
+
+    private static void restartAll(Scene scene) {
+        scene.cluster.machines.forEach(Machine::crash);
+        scene.cluster.machines.forEach(Machine::start);
+        scene.outside.sleep(2000);
     }
 
     @Test
