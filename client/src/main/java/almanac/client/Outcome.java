@@ -26,9 +26,15 @@ public sealed interface Outcome<T> {
         return of(write, /* isRetry= */ false);
     }
 
-    /** Makes a write that may have been sent before under its key, as by an earlier run of the program. */
+    /**
+     * Makes a write that may have been sent before under its key, as by an earlier run of the program. If that run sent other
+     * bytes, they may be saved, so {@code idempotency_key_reused} is {@link Unknown}. Only the same bytes can settle it.
+     */
     static <T> Outcome<T> ofRetry(Supplier<T> write) {
-        return of(write, /* isRetry= */ true);
+        Outcome<T> outcome = of(write, /* isRetry= */ true);
+        return outcome instanceof Refused<T> refused && refused.cause().code().equals("idempotency_key_reused")
+                ? new Unknown<>(refused.cause())
+                : outcome;
     }
 
     private static <T> Outcome<T> of(Supplier<T> write, boolean isRetry) {

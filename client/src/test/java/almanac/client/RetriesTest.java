@@ -284,6 +284,16 @@ class RetriesTest {
     }
 
     @Test
+    void rerunThatDiffersFromTheFirstRunIsNotCalledRefused() {
+        Answer reused = Answer.error(422, "idempotency_key_reused");
+        Table table = answering(PATIENT, reused, reused);
+        Csv output = Csv.ofWhole(() -> new ByteArrayInputStream(new byte[9])).parquet();
+
+        assertThat(Outcome.ofRetry(() -> table.replace(output, SECOND_RUN))).isInstanceOf(Outcome.Unknown.class);
+        assertThat(Outcome.of(() -> table.replace(output, SECOND_RUN))).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
     void outputOfACommandIsAFileOnlyIfTheCommandEndsWell() {
         Table table = answering(PATIENT, SAVED);
         Csv cut = Csv.ofOutput(new ProcessBuilder("sh", "-c", "printf 'k\\na\\n'; kill -9 $$"));
