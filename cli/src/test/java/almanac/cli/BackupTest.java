@@ -496,6 +496,32 @@ class BackupTest {
     }
 
     /** The header's length is at byte 12, its checksum at 16, and it starts at 20. */
+    @Test
+    void tableThatWasOnlyMergedIntoHasNoLastReplaceAfterARecovery() throws Exception {
+        LocalCluster lost = started("lost", "");
+        Table table = connect(lost, lost.config().adminToken()).table("acme/prices");
+        table.create("sku", List.of("sku", "price"));
+        table.merge(Csv.of("sku,price\njug,12\n"));
+        almanac.ok("backup saved --dir lost");
+        lost.killAll();
+
+        Installation.Result result =
+                almanac.run("recover saved --dir new --stores 1 --serving 1 --committers 1 --builders 1 --port "
+                        + FreePorts.find());
+        LocalCluster recovered = LocalCluster.open(almanac.home().resolve("new"));
+        clusters.add(recovered);
+        result.expect(Exit.OK);
+
+        Table again = connect(recovered, recovered.config().adminToken()).table("acme/prices");
+        assertThat(again.info().lastReplace()).isEmpty();
+        UploadOptions fromBefore = again.beginReplace(UploadOptions.DEFAULT);
+        again.merge(Csv.of("sku,price\nmug,5\n"));
+        again.replace(Csv.of("sku,price\njug,13\n"), fromBefore);
+        assertThat(again.info().lastReplace()).isPresent();
+        assertThat(almanac.ok("export acme/prices --dir new").out().lines())
+                .containsExactlyInAnyOrder("sku,price", "jug,13", "mug,5");
+    }
+
     private static void replaceInHeader(Path backup, String text, String ofEqualLength) throws Exception {
         String changed = Files.readString(backup, StandardCharsets.ISO_8859_1).replace(text, ofEqualLength);
         ByteBuffer bytes = ByteBuffer.wrap(changed.getBytes(StandardCharsets.ISO_8859_1));

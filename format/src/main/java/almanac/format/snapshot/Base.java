@@ -268,6 +268,12 @@ public record Base(
         return new Base(version, replacedAt, content, folds, oldestVersion).with(lineage.deliveries());
     }
 
+    /** For one whose lineage begins with it. The count tells a table that was never replaced from one of an earlier release. */
+    public Base countingMergesOf(Base earlier) {
+        long merges = earlier.lineage.trail().merges();
+        return with(lineage.with(new Trail(List.of(), merges, 0)).with(Tenure.at(version, merges)));
+    }
+
     private Tenure tenureAt(long atVersion) {
         return Tenure.at(atVersion, lineage.trail().merges());
     }

@@ -209,7 +209,8 @@ final class Copier {
             baseBytes = bytesOf(snapshot.base());
             bases.put(snapshot.base(), baseBytes);
         }
-        FileRef base = Base.decode(baseBytes).withoutLineage().encode();
+        Base whole = Base.decode(baseBytes);
+        FileRef base = whole.withoutLineage().countingMergesOf(whole).encode();
         SavedTable inCluster = new SavedTable(name, snapshot.move(base, same -> same, same -> same));
         List<FileRef> saved = order.saved().apply(name);
         SavedTable table = inCluster.move(file -> {

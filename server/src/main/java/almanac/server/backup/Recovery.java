@@ -288,7 +288,8 @@ public final class Recovery {
         // A name that never was a table has only outcomes, and makes its jump with its first commit.
         if (saved.version() > 0) {
             base = new Base(version, version, base.content(), List.of(), version)
-                    .with(base.lineage().deliveries());
+                    .with(base.lineage().deliveries())
+                    .countingMergesOf(base);
             Commit commit = new Commit(
                     Commit.Kind.RECOVER, version, System.currentTimeMillis(), List.of(), 0, 0, Commit.NO_CHANGE);
             saved = new Snapshot(
