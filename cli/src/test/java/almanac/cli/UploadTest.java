@@ -1,18 +1,21 @@
 package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import almanac.cli.Installation.Result;
 import almanac.cli.Installation.Running;
 import almanac.cli.terminal.Exit;
 import almanac.client.Csv;
 import almanac.client.Table;
+import almanac.server.disk.AccessLists;
 import com.github.luben.zstd.Zstd;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -523,6 +526,22 @@ class UploadTest {
         almanac.ok("export acme/target -o all.txt");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(all)))
                 .isEqualTo("r--r-----");
+    }
+
+    @Test
+    void anExportKeepsItsTargetsAccessList() throws Exception {
+        cluster.client().table("acme/listed").replace(Csv.of("sku\na\n"));
+        Path file = almanac.write("listed.csv", "");
+        // After the version: the owner may read and write, user 1501 may read, and the group and others may not.
+        byte[] list = HexFormat.of()
+                .parseHex("02000000" + "01000600ffffffff" + "02000400dd050000" + "04000000ffffffff" + "10000400ffffffff"
+                        + "20000000ffffffff");
+        assumeTrue(AccessLists.write(file, list), "this file system has no access lists");
+
+        almanac.ok("export acme/listed -o listed.csv");
+
+        assertThat(Files.readAllLines(file)).endsWith("a");
+        assertThat(AccessLists.read(file)).isEqualTo(list);
     }
 
     /** Kills an upload that is in the middle of its fifth part, and returns its command. */

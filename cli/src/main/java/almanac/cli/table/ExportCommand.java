@@ -13,6 +13,7 @@ import almanac.client.Export;
 import almanac.client.Selection;
 import almanac.client.Table;
 import almanac.engine.core.FileFormat;
+import almanac.server.disk.AccessLists;
 import almanac.server.disk.Disk;
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.FileDescriptor;
@@ -236,6 +237,7 @@ public final class ExportCommand extends TableCommand {
         }
         PosixFileAttributes was = Files.readAttributes(target, PosixFileAttributes.class);
         Set<PosixFilePermission> permissions = new HashSet<>(was.permissions());
+        byte[] list = AccessLists.read(target);
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         PosixFileAttributeView view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
         try {
@@ -244,10 +246,16 @@ public final class ExportCommand extends TableCommand {
         } catch (FileSystemException notPermitted) {
             if (!view.readAttributes().group().equals(was.group())) {
                 permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+                list = new byte[0];
             }
         }
         // Opened first, since the permissions may forbid writing.
         FileOutputStream sink = new FileOutputStream(draft.toFile());
+        // With a list, the group's bits are only its mask. Writing none drops one that the draft has from its folder.
+        if (!AccessLists.write(draft, list) && list.length > 0) {
+            sink.close();
+            throw new IOException("the access list of " + target + " can't be given to its replacement");
+        }
         view.setPermissions(permissions);
         return sink;
     }
