@@ -1,7 +1,7 @@
 # One tenant's cold table slowed all tenants of a Java client
 
 Names: user-1, cold-table-held-up-a-shared-client
-State: open for a burst, and for forwarded lookups. No fix of those has been tried
+State: open for a burst, and for forwarded lookups. Two fixes of the burst were tried and not kept. None was tried for forwarded lookups
 
 ## Who found it
 
@@ -22,6 +22,20 @@ After `ANYORDER`, such a read answers `LATER` at once, and its reply follows whe
 ## Cost
 
 Nothing for a read that doesn't wait. A node stops a connection while 10,000 keys wait, so the client holds a tenant back once 5,000 of its keys do. A burst that is sent before the first `LATER` arrives can still pass that. Lookups that a node forwards stay in order.
+
+## What was tried for the burst
+
+A model tried two changes, each with the Java client's defaults against one real node with a table of 300,000 rows. Each case ran twice for 6 s, on a busy machine. Both changes refuse lookups that are answered today, so neither was kept.
+
+**The client counts every unanswered key** against its tenant's 5,000, and not only those that got `LATER`. The expected failure then passed. But before the first reply a warm table looks like a cold one, so its bursts are held back too, and then fail as stuck.
+
+| A burst at a warm table | Without | With |
+|---|---|---|
+| 1,000 lookups of 100 keys | All answered, in about 0.1 s | 2 to 3% got `too_many_requests`, and a burst took 0.4 s |
+| 100,000 lookups of one key | All answered, in 0.1 to 0.15 s | 37% got `too_many_requests`, and a burst took 0.5 s |
+
+**The node doesn't count the keys that got `LATER`** against a connection's 10,000. No disk was slowed for this: on both sides the node was patched to treat every mapped copy as cold.
+With bursts of 35,000 lookups of one key, another tenant's longest wait fell from 1.2 s to 0.3 s. But 42% of the burst got `too_many_requests`, where none had before. The limit is what makes a burst wait in its socket until the node has room.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # On a slow machine, a large batch never ended
 
 Names: slow-batch-never-ended
-State: open for an edit of one wide row. Batches are fixed
+State: open for an edit of one wide row, for which a fix was tried and not kept. Batches are fixed
 
 ## Who found it
 
@@ -33,7 +33,24 @@ Batches of 1,000 were answered, with 413, within 150 s. In that run the pointer 
 
 ## What is open
 
-An edit of one row that reads a wide row still has only the prompt lane's 3 s for that read. While the store is slower than that, each retry starts over and gets 503. To give it more time would slow every failover down. Only the simulation has shown this.
+An edit of one row that reads a wide row still has only the prompt lane's 3 s for that read. While the store is slower than that, each retry starts over and gets 503.
+
+Real nodes show it too. A proxy held each connection to the store to 100 KB/s, and a patch of a row of 900 KB got 503 six times in 76 s. Patches of a narrow row of that table waited up to 13 s meanwhile.
+
+## What was tried for it
+
+A model gave such an edit the second try in the bulk lane, but only if its batch had asked for over 256 KiB in one read, so that other failovers stay as quick. A retry whose outcome was known no longer waited for its row.
+The expected failure then passed. Each case below ran once on real nodes, with and without the change.
+
+| Case | Without | With |
+|---|---|---|
+| The case above | Never committed | Committed after 24 s |
+| Two committers, and only the table's own has the slow link | The other commits it after 3.8 s | Committed after 21 s |
+| 100 small puts to that table meanwhile | All saved, within 3 s | 57 failed |
+| A row of 250 KB, at 50 KB/s | 503 on each retry | The same |
+
+It was not kept. The second try holds the table's queue and keeps the edit from a committer that is well, so edits fail that are saved today. Rows under the threshold gain nothing.
+A fix would have to read the row outside the table's turn, and only after the other committers have failed too.
 
 ## Cost
 
