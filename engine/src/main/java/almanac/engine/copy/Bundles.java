@@ -194,7 +194,7 @@ record Bundles(CopyFiles from) {
                         ? from.keyed().acquire(file, MappedFiles.Route.STORE)
                         : from.keyed().acquire(file, one.bytes())));
         RowSet set = base.get().file().rowSet();
-        StripeSet stripes = set.isEmpty() ? StripeSet.NONE : from.share().of(table, set);
+        StripeSet stripes = set.isEmpty() ? StripeSet.NONE : from.share().of(table, set, base.match);
         CompletableFuture<IndexedRows> indexing = set.isEmpty()
                 ? null
                 : from.sets()

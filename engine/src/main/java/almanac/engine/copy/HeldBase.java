@@ -8,6 +8,7 @@ import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
+import almanac.format.cells.KeyKind;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Base;
@@ -53,13 +54,15 @@ final class HeldBase {
 
     final long version;
     final long heapBytes;
+    final KeyKind.Match match;
 
     private final long decodedBytes;
     private final FileRef file;
     private final Supplier<Base> base;
 
-    private HeldBase(FileRef file, long version, long heapBytes, long decodedBytes, Supplier<Base> base) {
-        this.version = version;
+    private HeldBase(FileRef file, Base decoded, long heapBytes, long decodedBytes, Supplier<Base> base) {
+        this.version = decoded.version();
+        this.match = requireNonNull(decoded.schema()).match();
         this.file = file;
         this.heapBytes = heapBytes;
         this.decodedBytes = decodedBytes;
@@ -82,13 +85,9 @@ final class HeldBase {
     private static HeldBase of(
             Scheduler scheduler, OpenFiles files, FileRef file, Base base, long bytes, byte[] stored) {
         return bytes <= SHORT_BYTES || files.fitsOnHeap(bytes)
-                ? new HeldBase(file, base.version(), bytes, bytes, () -> base)
+                ? new HeldBase(file, base, bytes, bytes, () -> base)
                 : new HeldBase(
-                        file,
-                        base.version(),
-                        0,
-                        bytes,
-                        new Spilled(CHECK.of(stored), scheduler.await(files.spill(stored))));
+                        file, base, 0, bytes, new Spilled(CHECK.of(stored), scheduler.await(files.spill(stored))));
     }
 
     void encode(Encoder out) {

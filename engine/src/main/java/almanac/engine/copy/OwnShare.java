@@ -5,6 +5,7 @@ import almanac.engine.cluster.Calls;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenRowSets;
+import almanac.format.cells.KeyKind;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
@@ -18,8 +19,9 @@ public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders ho
     /** A holder that takes longer may never load, and meanwhile forwards its lookups whole. */
     private static final long LAGGARD_MILLIS = 60_000;
 
-    StripeSet of(TableName table, RowSet set) {
-        return holders.stripesOf(table, self, set.shards());
+    /** A copy of ranges answers only if it is whole, so it is, even on a node that was chosen for another file's shards alone. */
+    StripeSet of(TableName table, RowSet set, KeyKind.Match match) {
+        return match == KeyKind.Match.CIDR ? StripeSet.ALL : holders.stripesOf(table, self, set.shards());
     }
 
     /** Keeps the shards of a replaced file until every live holder has reached that generation. Those that haven't still ask for them. */

@@ -156,7 +156,7 @@ final class PropagationWorkflow {
     /** A copy that is late with its shards asks their other holders meanwhile, so that it holds up neither the file nor the edits. */
     private StripeSet stripesToLoad(Table table, boolean isSameSet) {
         RowSet set = table.base().file().rowSet();
-        StripeSet own = from.share().of(copy.name, set);
+        StripeSet own = from.share().of(copy.name, set, table.schema().match());
         putsOffShards = held != null
                 && !isSameSet
                 && !own.isEmpty()

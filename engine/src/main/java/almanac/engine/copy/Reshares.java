@@ -70,7 +70,7 @@ final class Reshares {
     Stream<Copy> lackingShards() {
         return running.stream().filter(copy -> {
             IndexedRows rows = rowsOf(copy);
-            return rows != null && !rows.stripes().holdsAll(files.share().of(copy.name, rows.set()));
+            return rows != null && !rows.stripes().holdsAll(shareOf(copy, rows));
         });
     }
 
@@ -86,7 +86,7 @@ final class Reshares {
                     continue;
                 }
                 IndexedRows rows = rowsOf(copy);
-                if (rows == null || rows.stripes().equals(files.share().of(copy.name, rows.set()))) {
+                if (rows == null || rows.stripes().equals(shareOf(copy, rows))) {
                     seen = placement;
                 } else if (!scheduler.troubles().attempt(TROUBLE, copy.name, () -> reshare(copy, rows))) {
                     scheduler.sleep(RETRY_MILLIS);
@@ -104,7 +104,7 @@ final class Reshares {
     }
 
     private void reshare(Copy copy, IndexedRows held) {
-        StripeSet stripes = files.share().of(copy.name, held.set());
+        StripeSet stripes = shareOf(copy, held);
         OpenRowSets sets = files.sets();
         KeyHash hash = requireNonNull(copy.view()).hash();
         try {
@@ -129,6 +129,12 @@ final class Reshares {
         } finally {
             sets.release(held.set(), stripes);
         }
+    }
+
+    /** For the rows from which the copy answers now. */
+    private StripeSet shareOf(Copy copy, IndexedRows rows) {
+        return files.share()
+                .of(copy.name, rows.set(), requireNonNull(copy.loaded()).base().match);
     }
 
     private static @Nullable IndexedRows rowsOf(Copy copy) {
