@@ -516,6 +516,26 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    void fileOfAnotherLengthIsLoadedThoughItKeepsItsTime() {
+        assertLoadedUnderTheSameTime(1000);
+    }
+
+    @Test
+    @KnownBug("file-that-keeps-its-time-and-length")
+    void fileOfTheSameLengthIsLoadedThoughItKeepsItsTime() {
+        assertLoadedUnderTheSameTime(2);
+    }
+
+    private void assertLoadedUnderTheSameTime(int night) {
+        write(tenantName, 0, fileOf(1), true);
+        pass(url("time"), "");
+        fileTime = fileTime.minusSeconds(1);
+        write(tenantName, 0, fileOf(night), true);
+        assertThat(pass(url("time"), "")).isEqualTo(Result.UPLOADED);
+        assertHolds(night);
+    }
+
+    @Test
     void linkIsFollowedToAFileWithTheSameTagAndKeepsItsOwnEnding() {
         write("first", 0, fileOf(1), true);
         fileTime = fileTime.minusSeconds(1);
