@@ -43,7 +43,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | LEADS feeds: `Rename.undoing` | fixed | Earlier; its test in `ColumnChangesTest` was run |
 | LEADS feeds: `ColumnRules.renamed` | fixed | The same |
 | LEADS feeds: `lastWithColumns` | fixed | upload-closed-after-added-columns.md. Simulation |
-| LEADS feeds: faults beside the load, dense retries, settling by time | not tried | Only the project's own tests were run |
+| LEADS feeds: faults beside the load, dense retries, settling by time | partly tried; no bug found | Ran 428 merges, each sent by eight clients under one key to two builders, while six nodes were killed in turn. Each made one version, and the rows were right. With `settle_hours` at 18 s, an edit settled after 25 s of agreement, and not at once. The feeds' own load was not run beside faults |
 | LEADS rights: upload, drop and restore | fixed | Earlier, in room-outside-quotas.md; `HardQuotasTest` run. Trails and rewritten files stay open |
 | LEADS rights: an edit token's part | fixed | edit-token-passes-its-limits.md. Only read |
 | LEADS rights: an edit token's `on_clash=file` | within the promises | T2 doesn't list it. Only read |
@@ -205,11 +205,14 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | r3 client-REPORT: a save ends a deadline unsaid if no builder answers | within the promises | Only read. docs/use/edits.md: "Any later edit of the key cancels that" |
 | r4 core-REPORT: a patch that blanks a cell ends if an odd file lacks that column | within the promises | Seen once. The API says that an empty cell never keeps an upload from removing its column |
 | r4 core-REPORT: an open merge goes by the names at its commit after a swap of columns | within the promises | Seen. The tests of columns intend it |
-| r4 core-REPORT: three lookups with a future token got `unavailable` in a new cluster's first seconds | not tried | Not traced. That recorder no longer counts its first 10 s as calm |
-| r4 client-REPORT: `Outcome.ofRetry` says `Refused` for a committed `Csv.ofOutput` whose rerun prints other bytes | not tried | A tester read it |
+| r4 core-REPORT: three lookups with a future token got `unavailable` in a new cluster's first seconds | tried; not shown | Ran 1,678 such lookups at five serving nodes, in the 10 s after a new cluster's first upload. All got `version_not_reached`. A cold node on crowded cores does give `unavailable`: see reads-16 below |
+| r4 client-REPORT: `Outcome.ofRetry` says `Refused` for a committed `Csv.ofOutput` whose rerun prints other bytes | fixed | Ran. changed-rerun-called-refused.md |
 | `almanac_erasure_pending_tables` is still 0 for 1.5 s after a purge | within the promises | Seen twice. Gauges are sampled every 2 s, and docs/run/erasing.md now says so |
-| r4-vstore-2: the cleaner may delete an unreadable pack that holds the snapshot of a kept version | not shown | It looks real in `Marks.add`. The pack stayed in five runs on real processes and in the simulation, and nobody found out why |
+| r4-vstore-2: the cleaner may delete an unreadable pack that holds the snapshot of a kept version | fixed | It was real, and the sweep lost more. Shown on real processes: r4-vstore-2.md |
 | A failed recovery is run again from another fork | fixed | recovery-rerun-from-another-fork.md |
 | A recovered builder inherits the mark of a failed disk | not real | Ran with a planted mark. A builder sets its own every 250 ms |
-| Backups of 0.2.0 and its preview keep the ids of retired nodes, which the recovered cluster then can't add | not tried | Only read |
-| A table that was only merged into shows a `last_replace` after a recovery | not tried | Seen once. By reading, `Recovery.place` drops the count of merges |
+| Backups of 0.2.0 and its preview keep the ids of retired nodes, which the recovered cluster then can't add | within the promises | Ran, from 0.2.0, which retires only pointer nodes. `cluster add` passed over the retired `pointer-2`, and added `pointer-3` |
+| A table that was only merged into shows a `last_replace` after a recovery | fixed | Ran. recovery-invented-a-last-replace.md |
+| reads-16 printed WRONG once: 19 reads failed at a restarted serving node, after 2.2 s | real on crowded cores; no fix tried | Ran. On four cores that the whole cluster shared, five restarts gave no failure and at most 0.6 s. With 12 busy processes that each got a node's share of those cores, 31 reads failed after 2.2 to 2.5 s, with the same message. All were in the first batches, and the next batches took 1.9 and 0.8 s. A running node took 0.3 s. With 32 such processes, 63 failed. The port opens once the copies are loaded, and a forwarded lookup ends after 2 s (R3). The time probably goes on first use of code and links, as in first-lookup-paid-for-connecting.md; no stacks were sampled |
+| reads-1 printed UNSURE | the harness | Its copies must take 2.6 s to load, and took 1.9 s, and 2.4 s in a rerun. With 18 million rows for its 6, they took 5.1 s, and none of 757 lookups failed: RIGHT |
+| members-6 printed UNSURE | the harness | It waits 25 s for all tables, which ran out at a load of 280. Its next look could read all 20, and it prints UNSURE for an empty list of failures. The rerun printed RIGHT |
