@@ -168,7 +168,7 @@ A model that wrote none of the first six compared them with 96c6bcdd, and rows 6
 
 ## Changes for release 0.3.0
 
-Models that wrote none of these judged them by reading.
+Models that wrote none of these judged them, by reading unless a row names runs.
 
 | Test | Verdict |
 |---|---|
@@ -177,4 +177,7 @@ Models that wrote none of these judged them by reading.
 | `StrandedNodesTest`, the replaced admin token | Rightly changed, but it would not notice HTTP or RESP dropping their own check of the token |
 | `ReplayTest` (merges of 13, 9 and 13) | Rightly changed. By the rule, the second 13 is the value from before the agreement, so it clashes and the edit stands. The old test demanded the loss that a gap caused. Merges of 12, 9 and 13 still must settle the edit. The change left no test of a gap after a logged merge, so `editWhoseAgreementReachesIntoAGapComesBack` was added |
 | `Auditor` (a vacated name of version 0) | As strict. The check of expiry that such a name skips never ran for it, since it has no version to expire. Its pointer may still be deleted only at version 0, and now only once it has been vacated |
-| `FullStoreAdditionTest` lets a node that keeps its proof be ready | Not judged. It failed once in CI, and not in 24 repeats. The cause is presumed to be [the one traced before](ci-time.md) |
+| `FullStoreAdditionTest` starts the full nodes first, and restarts a third that is ready by its proof | As strict as at 6c5a8310: one status must show the third lacking only room and the others ready, and the addition must succeed. The product was right in both ways in which the old test failed. A full node can't tell a refused put from a saved one, so it stays unready while it lacks one. A node with proof has lost nothing, so it may do without silent peers. Nine runs passed beside heavy load, but none met the restart. By reading, one old way to fail is left: after a minute of uploads the cleaner may fold packs just as the stores stop, so that one full node lacks the result |
+| An independent recorder's model of versions no longer refills a whole row at a merge of other keys, or at an undo | Rightly changed, and as strict. The restore left no row beneath the patch, which so "stays whole until a later file has it". A merge's result counts as the last file, but the API also says that only the keys which it names meet their edits, and that is the narrower rule. An undo brings back the row as it was. On the flagged records the model allows exactly as many rows as before, and 70 checks of that history passed on real processes |
+| The same recorder's stories keep a patched row whole after an undo that brings back its deletion | Rightly changed, because an undo treats later edits as an upload does. It is stricter, since it now demands such a row's other cells, where it allowed any if the file lacked the key. The story wasn't replayed for this verdict, but 28 short histories of that kind passed on real processes |
+| The sentences on such rows that 5f26c89c added to docs/promises.md | They weaken no promise. They say what the API's rules for later edits and for merges already give, and no edit's cell depends on them |
