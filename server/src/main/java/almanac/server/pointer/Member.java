@@ -584,7 +584,7 @@ final class Member implements AutoCloseable {
         }
         run.renewPledgeIfDeleted();
         run.lengthenFirstElection();
-        run.watch().stepDownIfAVoterGetsNothing(succession.slack());
+        run.watch().stepDownIfCutOff(census.selfIsInRunningQuorum(), succession.slack());
         checkCaughtUp(run);
         if (!run.wantedVoters().contains(node.id()) || (slow && census.hasPromptSuccessor(run.wantedVoters()))) {
             handOver();

@@ -16,6 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +64,24 @@ class PointerRecoveryTest {
 
             group.startAll();
             assertThat(group.read()).isEqualTo(Map.of("key", "new"));
+        }
+    }
+
+    @Test
+    void groupGoesOnAfterBothFollowersLosePowerBesideABusyLeader() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                ScheduledExecutorService clients = Executors.newSingleThreadScheduledExecutor()) {
+            group.put("key", "kept");
+            int leader = group.leader();
+            RaftRun run = group.run(leader);
+            // Ratis looks for its majority only while nothing is appended.
+            var _ = clients.scheduleWithFixedDelay(
+                    () -> run.submit(UUID.randomUUID(), 1, Wire.entry(List.of())), 0, 50, TimeUnit.MILLISECONDS);
+
+            group.stop((leader + 1) % 3, (leader + 2) % 3);
+            group.startAll();
+
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
         }
     }
 
