@@ -45,7 +45,7 @@ public final class Enrich {
             // This stream would rather wait, as it may at a slow start, than pass events on bare.
             Lookups lookups = almanac.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofSeconds(20)));
             Queue<CompletableFuture<String>> window = new ArrayDeque<>();
-            for (String line = in.readLine(); line != null; line = in.readLine()) {
+            for (String line = lineOf(in); line != null; line = lineOf(in)) {
                 window.add(enrich(lookups, line));
                 // Events leave in the order in which they came, and a quiet stream isn't held back.
                 boolean quiet = !in.ready();
@@ -57,6 +57,19 @@ public final class Enrich {
                 }
             }
         }
+    }
+
+    /** Null at the end. Only a line feed ends a line, where readLine would take a lone carriage return too. */
+    private static String lineOf(BufferedReader in) throws IOException {
+        StringBuilder line = new StringBuilder();
+        int next;
+        while ((next = in.read()) >= 0 && next != '\n') {
+            line.append((char) next);
+        }
+        if (next < 0) {
+            return line.length() == 0 ? null : line.toString();
+        }
+        return line.toString().replaceFirst("\r\\z", "");
     }
 
     /** The event's own text is kept, since writing it anew would round its numbers. */

@@ -17,7 +17,7 @@ In the C locale, `--from "grep -v '^#' latin1.csv"` lost every row with an umlau
 
 ## Fix
 
-The launcher passes the caller's values of both, and the command gets those. It changes no other variable.
+The launcher passes the caller's values of both, and the command gets those. Its own variables were [mended next](r5-vclient-3.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `export -o` dropped a file's access list, and opened the file to its group
 
-Names: r5-client-3
+Names: r5-client-3, r5-vclient-4
 State: fixed
 
 ## Who found it
@@ -19,10 +19,12 @@ With a list, the group's bits of a mode are the list's mask. The export gave its
 
 The draft gets the file's list before its mode. If the file has none, the draft loses the one that it took from its folder. Both were run on a cluster.
 
+The first fix dropped the list where the user can't give the draft the file's group, which let a barred user read (r5-vclient-4). Now only the list's entry for that group is cleared.
+
 ## Cost
 
-A user who can't give the draft the file's group gives it no list either, so the file is then closed to the users that it named. Lists of other kinds, as NFSv4's, are not copied, and were not tried.
+Lists of other kinds, as NFSv4's, are not copied, and were not tried.
 
 ## Test
 
-`UploadTest.anExportKeepsItsTargetsAccessList`, which fails without the fix.
+`UploadTest.anExportKeepsItsTargetsAccessList`, which fails without the fix, and `AccessListsTest`.

@@ -1,11 +1,11 @@
-# Sync called a table current whose source had changed under the same time
+# Sync calls a table current whose source has changed under the same time
 
-Names: r5-client-4, file-that-keeps-its-time-and-length
-State: open. It is narrowed to files that keep their length too
+Names: r5-client-4, r5-vclient-1, r5-vclient-2, r5-vclient-5
+State: open. A fix was tried and undone
 
 ## Who found it
 
-An independent tester, which is a model. Another model narrowed it.
+An independent tester, which is a model. Another model tried the fix, and a third broke it.
 
 ## How it showed
 
@@ -13,18 +13,22 @@ A web server sent `Last-Modified` and no `ETag`, and its files all had one time,
 
 ## Cause
 
-The time alone stood for the file, though the same reply showed another length.
+The time alone stands for the file.
 
 ## Fix
 
-Where there is no `ETag`, the length counts too. That is as much as nginx's own tags tell.
+2088c1cf counted the length too, where there is no `ETag`. That brought two losses of merges, so it was undone:
 
-If the server's headers are the same for two files, only reading all the bytes at each pass can tell them apart. That would break the promise that an unchanged source costs one conditional request, for every sound server. So no fix is known for the rest.
+- A server that sends a file once in chunks and once with a length seemed to have two files. So the pass after a cut download took a new base (r5-vclient-1).
+- A sync of 0.3.0-preview didn't know the new form of the tag, and sent the file again (r5-vclient-2).
+
+It also missed files that come in chunks (r5-vclient-5), or that keep their length. Only reading all the bytes at each pass finds those, and that breaks the promise that an unchanged source costs one conditional request.
+Not tried: keeping the length in the note alone, apart from the tag and the base.
 
 ## Cost
 
-After the upgrade, such a source is read once more. That makes no version.
+None.
 
 ## Test
 
-`SyncWritersTest.fileOfAnotherLengthIsLoadedThoughItKeepsItsTime` fails without the fix. `fileOfTheSameLengthIsLoadedThoughItKeepsItsTime` is expected to fail.
+`SyncWritersTest.fileOfAnotherLengthIsLoadedThoughItKeepsItsTime` is expected to fail.

@@ -272,6 +272,22 @@ class BackupTest {
     }
 
     @Test
+    void refusedRecoveryStopsNoNodeOfAClusterThatHasLostItsPointerDisk() throws Exception {
+        LocalCluster cluster = started("prod", "127.0.0.1=serve");
+        almanac.ok("backup saved --dir prod");
+        cluster.kill("node-1");
+        Files.move(
+                cluster.config().folder().resolve("node-1/pointer"),
+                almanac.home().resolve("elsewhere"));
+
+        assertThat(almanac.run("recover saved --dir prod").expect(Exit.FAILED).err())
+                .contains("left as it is");
+
+        assertThat(cluster.process("serve-1")).isPresent();
+        assertThat(cluster.process("node-1")).isEmpty();
+    }
+
+    @Test
     void keepReplacesABackupOfReleaseOneAfterARotationAndATenantsDeletion() throws Exception {
         try (FileSystem zip = FileSystems.newFileSystem(FrozenFormatsTest.ARCHIVES.resolve("0.1.0.zip"))) {
             FrozenFormatsTest.copy(zip.getPath("/"), almanac.home());

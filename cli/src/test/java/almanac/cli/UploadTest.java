@@ -450,6 +450,24 @@ class UploadTest {
     }
 
     @Test
+    void aCommandGetsTheCallersVariablesThoughTheLauncherHasTheirNames() throws Exception {
+        Map<String, String> variables = Pattern.compile("(?<![-\\w])([a-z_]+)\\+?=")
+                .matcher(Files.readString(Path.of("../bin/almanac"))
+                        + Files.readString(Path.of("../bin/environment.sh")))
+                .results()
+                .map(assigned -> assigned.group(1))
+                .filter(name -> !name.startsWith("almanac_"))
+                .distinct()
+                .collect(Collectors.toMap(name -> name, name -> "--my " + name));
+
+        almanac.ok(variables, "upload acme/variables --from 'env > seen.env; echo k; echo a'");
+
+        assertThat(variables).containsKeys("root", "options");
+        assertThat(Files.readAllLines(almanac.home().resolve("seen.env")))
+                .containsAll(variables.entrySet().stream().map(Object::toString).toList());
+    }
+
+    @Test
     void aLostReplyToAnUnsentFileIsSettledByTheSameCommand() throws Exception {
         almanac.write("unsent.csv", FILE);
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {

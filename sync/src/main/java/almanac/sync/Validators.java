@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
  * What a web server says of a file's identity. Each is empty if it says nothing.
  *
  * @param place a digest of the address that a redirect led to, if any. A file at another may have the same tag and time
- * @param modified the time and, where there is no tag, the length. Some builds give all their files one time
  */
 record Validators(String place, String etag, String modified) {
     static final Validators NONE = new Validators("", "", "");
@@ -29,12 +28,7 @@ record Validators(String place, String etag, String modified) {
     static Validators of(String place, HttpHeaders headers) {
         String etag = plain(headers, "ETag");
         String modified = plain(headers, "Last-Modified");
-        if (!etag.isEmpty()) {
-            return new Validators(place, etag, modified);
-        }
-        return modified.isEmpty()
-                ? NONE
-                : new Validators(place, "", (modified + " " + plain(headers, "Content-Length")).strip());
+        return etag.isEmpty() && modified.isEmpty() ? NONE : new Validators(place, etag, modified);
     }
 
     /** The opposite of {@link #text}. */

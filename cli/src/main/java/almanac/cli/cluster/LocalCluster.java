@@ -149,7 +149,8 @@ public final class LocalCluster {
         return stop(config.ownNodes());
     }
 
-    int stop(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    /** The same for some nodes. */
+    public int stop(List<NodeConfig> nodes) throws IOException, InterruptedException {
         int running = 0;
         for (NodeConfig node : nodes) {
             Optional<ProcessHandle> process = process(node);

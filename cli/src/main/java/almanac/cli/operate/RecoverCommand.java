@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -202,16 +203,20 @@ public final class RecoverCommand implements Callable<Integer> {
 
     private static Recovery.Result loadHere(Recovery recovery, long version, LocalCluster cluster)
             throws IOException, InterruptedException {
-        cluster.requireFreePorts();
+        List<NodeConfig> wereStopped = cluster.requireFreePorts();
+        Recovery.Result result;
         try {
             for (NodeConfig node : cluster.config().with(Role.STORE)) {
                 cluster.launch(node.id());
             }
-            return load(recovery, version, cluster);
+            result = load(recovery, version, cluster);
         } finally {
-            // Also after a success, so that they start with the rest, as in any cold start.
-            cluster.down();
+            // The folder may be that of a cluster in use, whose nodes still answer lookups.
+            cluster.stop(wereStopped);
         }
+        // So that all start together, as in any cold start.
+        cluster.down();
+        return result;
     }
 
     private void start(LocalCluster cluster, Path dir) throws IOException, InterruptedException {

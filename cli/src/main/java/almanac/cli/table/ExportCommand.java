@@ -245,8 +245,11 @@ public final class ExportCommand extends TableCommand {
             view.setOwner(was.owner());
         } catch (FileSystemException notPermitted) {
             if (!view.readAttributes().group().equals(was.group())) {
-                permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
-                list = new byte[0];
+                if (list.length > 0) {
+                    list = AccessLists.closedToTheGroup(list);
+                } else {
+                    permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+                }
             }
         }
         // Opened first, since the permissions may forbid writing.

@@ -516,17 +516,9 @@ class SyncWritersTest extends ApiContract {
     }
 
     @Test
+    @KnownBug("r5-client-4")
     void fileOfAnotherLengthIsLoadedThoughItKeepsItsTime() {
-        assertLoadedUnderTheSameTime(1000);
-    }
-
-    @Test
-    @KnownBug("file-that-keeps-its-time-and-length")
-    void fileOfTheSameLengthIsLoadedThoughItKeepsItsTime() {
-        assertLoadedUnderTheSameTime(2);
-    }
-
-    private void assertLoadedUnderTheSameTime(int night) {
+        int night = 1000;
         write(tenantName, 0, fileOf(1), true);
         pass(url("time"), "");
         fileTime = fileTime.minusSeconds(1);

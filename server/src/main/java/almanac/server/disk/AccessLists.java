@@ -8,12 +8,15 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 
 /** Files' POSIX access control lists, in the form in which Linux keeps them. No bytes stand for no list. */
 public final class AccessLists {
     private static final String ATTRIBUTE = "system.posix_acl_access";
     private static final long MOST_BYTES = 64 << 10;
+    private static final short OWN_GROUP = 4;
 
     private static final MethodHandle GET = Libc.returningLong("getxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG);
     private static final MethodHandle SET = Libc.function("setxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT);
@@ -27,6 +30,18 @@ public final class AccessLists {
                     GET, arena.allocateFrom(file.toString()), arena.allocateFrom(ATTRIBUTE), list, MOST_BYTES);
             return list.asSlice(0, Math.max(0, length)).toArray(JAVA_BYTE);
         }
+    }
+
+    /** The same list, but for what the file's own group may do. */
+    public static byte[] closedToTheGroup(byte[] list) {
+        ByteBuffer entries = ByteBuffer.wrap(list.clone()).order(ByteOrder.LITTLE_ENDIAN);
+        // After the version, each entry has a kind and rights of two bytes each, and an id of four.
+        for (int at = Integer.BYTES; at < list.length; at += 8) {
+            if (entries.getShort(at) == OWN_GROUP) {
+                entries.putShort(at + 2, (short) 0);
+            }
+        }
+        return entries.array();
     }
 
     /** A list also sets the file's mode. Returns false if it can't be written, as on a file system without lists. */

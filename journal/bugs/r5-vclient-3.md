@@ -1,0 +1,28 @@
+# `--from` lost the caller's variables whose names the launcher uses
+
+Names: r5-vclient-3
+State: fixed. No release had it
+
+## Who found it
+
+An independent tester, which is a model. Another model fixed it.
+
+## How it showed
+
+With `export options=--archived`, `--from 'sh dump.sh $options'` ran without the option, and committed other rows.
+
+## Cause
+
+A variable that came from the environment stays exported when a script assigns it, and an array is not exported at all. [The first fix](r5-client-2.md) missed these.
+
+## Fix
+
+The launcher notes the caller's values first, and puts them back just before it starts Java.
+
+## Cost
+
+None.
+
+## Test
+
+`UploadTest.aCommandGetsTheCallersVariablesThoughTheLauncherHasTheirNames`, which fails without the fix. It takes the names from the scripts, so it notices a new one.
