@@ -1,11 +1,11 @@
 # A sync of 0.3.0-preview sends a bucket's unchanged file again, over later merges
 
 Names: old-sync-beside-the-new
-State: open
+State: fixed
 
 ## Who found it
 
-A tester, which is a model, named it as a lead. Another model ran it.
+A tester, which is a model, named it as a lead. Another model ran it, and a third fixed it.
 
 ## How it showed
 
@@ -17,8 +17,15 @@ The old sync compares all of the tag's stamp with its own. For a bucket, the new
 
 ## Fix
 
-None was tried. The released program can't change. The new one would have to write the old stamp, and carry the rest in the tag's first word. That changes how every pass decides what to send, and there was no time to test it. The changelog says to stop the old sync first.
+The released program can't change, but its tag names the listing that it sends. The committer refuses such an upload with `source_changed` if the table's `sync_note` shows that a later sync has sent that very listing from that address (`Deliveries.isRepeatedBy`).
+The old sync still sends a source that has changed, and the new one doesn't send that again. No stored format or message changes.
+
+Both programs were run in turn against SeaweedFS, for an object and for a prefix. Each merged row stayed until the next export.
+
+## Cost
+
+Until the source changes, each pass of the old sync fetches it up to three times, and fails with advice to stop or upgrade that sync.
 
 ## Test
 
-`OlderSyncTest` is expected to fail. It makes the old program's comparison, and doesn't run that program.
+`OlderSyncTest` fails without the fix. It sends the old program's request, and doesn't run that program.

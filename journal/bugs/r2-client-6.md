@@ -21,7 +21,7 @@ The first pass that finds them unchanged reads them, and keeps their digest in t
 
 ## Cost
 
-Each such source is read once. Stop a sync of 0.3.0-preview before the new one starts: it can't read the new tags, and sends those sources again (old-sync-beside-the-new.md).
+Each such source is read once. Stop a sync of 0.3.0-preview before the new one starts: it can't read the new tags, and its passes fail until those sources change (old-sync-beside-the-new.md).
 
 ## Test
 
