@@ -37,6 +37,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -308,25 +309,62 @@ class EmptyStoresTest {
         assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
     }
 
+    /** The restart between the snapshots and the table also leaves the stand-ins in an earlier era than the other node. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void standInsForAllFoldersThatAnEarlierReleaseWroteToAreRefusedAtTheUpgrade(int stores) throws Exception {
+        start(stores);
+        Table prices = createPrices();
+        upgradeOnStandInsThatLack(other -> other.replace(Csv.of("sku,price\na,1\n")));
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
+
+        cluster.killAll();
+        NodeConfig last = cluster.config().with(Role.STORE).getLast();
+        takeDisk(last, "given-up");
+        Files.move(home.resolve("real-" + last.id()), disk(last));
+        cluster.up();
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+        assertThat(otherTable().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
     @Test
     @KnownBug("r2-vlate-1")
-    void standInsForAllThreeFoldersThatAnEarlierReleaseWroteToAreRefusedAtTheUpgrade() throws Exception {
+    void standInsThatLackOnlyADroppedTableAreRefusedAtTheUpgrade() throws Exception {
         start(3);
-        createPrices();
+        createPrices().drop();
+        upgradeOnStandInsThatLack(other -> {
+            other.replace(Csv.of("sku,price\na,1\n"));
+            other.drop();
+        });
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
+    }
+
+    /** Leaves the cluster stopped. The stand-ins have objects, but none of these writes. */
+    private void upgradeOnStandInsThatLack(Consumer<Table> writes) throws Exception {
+        List<NodeConfig> stores = cluster.config().with(Role.STORE);
         cluster.killAll();
-        // They will have objects, but not those of every table.
-        for (NodeConfig store : threeStores()) {
+        for (NodeConfig store : stores) {
             FrozenFormatsTest.copy(disk(store), home.resolve(store.id()));
             deleteFrom(home.resolve(store.id()), TAG_AND_STANDING);
         }
         cluster.up();
-        ClusterConfig config = cluster.config();
-        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
-        admin.table("acme/other").replace(Csv.of("sku,price\na,1\n"));
+        writes.accept(otherTable());
+        // A node is ready again only once it holds its share.
+        cluster.kill(stores.getLast().id());
+        cluster.up();
         stopAsAnEarlierRelease();
-        putBackAtOnce();
+        for (NodeConfig store : stores) {
+            takeDisk(store, "real-" + store.id());
+            Files.move(home.resolve(store.id()), disk(store));
+        }
+    }
 
-        assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
+    private Table otherTable() {
+        ClusterConfig config = cluster.config();
+        return Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())
+                .table("acme/other");
     }
 
     /** Leaves the folders and the map as release 0.2.0-preview did. */

@@ -1,5 +1,6 @@
 package almanac.server.identity;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import almanac.engine.catalog.Pointer;
@@ -8,7 +9,6 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore.Changes;
-import almanac.engine.port.StoreNodes;
 import almanac.engine.storage.StoredFiles;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.snapshot.Base;
@@ -16,38 +16,30 @@ import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import almanac.server.store.ReplicatedObjectStore;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * The first releases filled an empty store folder from its peers, and kept no record of that. Three such folders differ from
- * the real ones only by the objects that no peer had. So the first start after them looks for every table's files.
+ * The first releases took an empty store folder for the real one, and kept no record of that. Such folders differ from
+ * the real ones only by the objects that they lack. So the first start after them looks for every table's files.
  */
 final class Inheritance {
     private static final int TABLES_AT_ONCE = 32;
 
     private Inheritance() {}
 
-    /** With no more nodes than replicas, any peer has all objects. A store node of another era can't be read before the start. */
-    static boolean isInDoubt(Changes map, int storeNodes, List<Testimony> words) {
-        return storeNodes > StoreNodes.MAX_REPLICAS
-                && words.stream()
+    /** Whether no start has yet named the folders that those releases used, and the operator has given up no file. */
+    static boolean isInDoubt(Changes map, List<Testimony> words) {
+        return words.stream()
                         .anyMatch(word -> word.standing() == Standing.INHERITED || word.standing() == Standing.UNUSED)
                 && words.stream().noneMatch(word -> Admission.isForced(word.standing(), word.tag()))
-                && words.stream()
-                                .map(Testimony::seen)
-                                .filter(Objects::nonNull)
-                                .map(Point::era)
-                                .distinct()
-                                .count()
-                        <= 1
                 && FolderTag.FAMILY.in(map).isEmpty();
     }
 
     /** Blocks. Fails with a {@link Refusal} if a file is in no folder, and with {@code UNAVAILABLE} unless all store nodes answer. */
-    static void check(Changes map, ObjectStore store, ReplicatedObjectStore nodes) {
+    static void check(Changes map, ObjectStore store) {
+        ReplicatedObjectStore nodes = (ReplicatedObjectStore) requireNonNull(store.nodes());
         // Or a node that is still starting would make its objects look damaged.
         nodes.listFolders("", "", 1).join();
         StoredFiles files = new StoredFiles(new Folders(store, nodes));

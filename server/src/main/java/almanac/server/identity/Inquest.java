@@ -8,7 +8,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.Point.Verdict;
-import almanac.server.store.ReplicatedObjectStore;
+import almanac.server.store.ClosableObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the store and every node whether a pointer group may start from a map. It changes nothing, so after a refusal
  * the right disks can simply be put back.
+ *
+ * @param storeOfAnyEra opens the same store for a reader that names no era, whom store nodes of all eras answer
  */
-public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, Supplier<List<NodeConfig>> nodes) {
+public record Inquest(
+        StoreMarks marks,
+        ObjectStore store,
+        Supplier<ClosableObjectStore> storeOfAnyEra,
+        Witnesses witnesses,
+        Supplier<List<NodeConfig>> nodes) {
     /**
      * @param seen the points that have been seen
      * @param outdated the keys of records that the map must start without
@@ -48,11 +55,10 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
         if (isUnmarked(ofStore)) {
             Adoption.check(map, store, ofStore);
         }
-        if (marks instanceof StoreNodeMarks stores
-                && store.nodes() instanceof ReplicatedObjectStore folders
-                && Inheritance.isInDoubt(
-                        map, stores.cluster().get().listedStores().size(), all)) {
-            Inheritance.check(map, store, folders);
+        if (marks instanceof StoreNodeMarks && Inheritance.isInDoubt(map, all)) {
+            try (ClosableObjectStore folders = storeOfAnyEra.get()) {
+                Inheritance.check(map, folders);
+            }
         }
         return new Findings(
                 all.stream().map(Testimony::seen).filter(Objects::nonNull).toList(),

@@ -249,6 +249,11 @@ public final class PeerNetwork {
         era = eraId;
     }
 
+    /** For calls out that name no era, as a backup's do. They can only read a store that has a mark. */
+    public PeerNetwork withoutEra() {
+        return new PeerNetwork(secretToSend(), tls, InetAddress::getByName);
+    }
+
     /** From now on, each request says whether this process has seen the store hold the cluster's mark. */
     public void expectMark(BooleanSupplier wasSeen) {
         storeWasMarked = wasSeen;

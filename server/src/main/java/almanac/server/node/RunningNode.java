@@ -111,6 +111,7 @@ public final class RunningNode implements AutoCloseable {
         Inquest inquest = new Inquest(
                 ObjectStores.marksOf(store, new StoreNodeMarks(roster::witnesses, roster::glimpse, witnesses)),
                 store,
+                () -> ObjectStores.open(roster.current(), network.withoutEra()),
                 witnesses,
                 () -> roster.witnesses().nodes());
         PointerService pointerService = self.has(Role.POINTER)
