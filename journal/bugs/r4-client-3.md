@@ -22,6 +22,8 @@ It now asks beside a marker too. An upload under a new name that began over 5 s 
 The bug stays open if the late part shows no such upload: it goes in one PUT or has not begun, its upload has a new name and began that early, or the keys or the server can't list uploads.
 The bucket then shows just what a whole export would. Nor can sync mend the table when the part arrives, since a file that follows its marker is also how the next export begins.
 
+A model weighed one more rule, and didn't build it: to wait while any part is older than the last export's marker. A tool that skips unchanged files leaves just such a whole export, which would then never load. The rule also misses a late part that has no forerunner.
+
 ## Cost
 
 One more request for a changed prefix. A dead writer's upload can hold up a marked export until it is aborted or a day old. For a server that doesn't say when an upload began, see [r4-vsync-4](r4-vsync-4.md).

@@ -20,7 +20,9 @@ SeaweedFS 4.18 lists uploads without `Initiated`, and sync counted each such upl
 The time of the upload's latest part stands in for its start. If no part can be listed, the time when the process first saw the upload does. Neither is earlier than the true start, so sync ignores no upload that it would wait for on Amazon's S3.
 
 The bug stays open for a new process that meets an upload without parts, which is the tester's own case. The bucket shows the same while the first part of a live upload is on its way, so ignoring it would load a mixed export.
-A running sync waits until the next export, or for a day. Each run of `--once` waits until the upload is aborted. Keeping the first sighting in the table's note would narrow that further, and has not been tried.
+A running sync waits until the next export, or for a day. Each run of `--once` waits until the upload is aborted. Keeping the first sighting in the table's note would narrow that further, and has not been tried. It could help neither the first run nor a table that doesn't exist yet.
+
+A model looked for another clock in SeaweedFS 4.18, and found none. For an upload without parts, neither the list of uploads nor the list of its parts has a time, in the body or in a header other than the reply's own date.
 
 ## Cost
 

@@ -33,7 +33,13 @@ The peers still copy purged rows from the returning node, and keep them until th
 - It was only cut off, and a new node reaches it first.
 - The cluster was [forced to start](forced-start-drops-the-last-replica.md) meanwhile, or the node has no readable `identity`.
 
-No fix of these has been tried. A store node can't tell such an object from the last replica of one that it has lost. Only the cleaner knows what the map names, and it can list the store only once enough nodes have copied what they lack.
+A model tried a fix of the first case, and it failed. An emptied node copied an object only once two peers had offered it. The purged objects then stayed off the emptied nodes, and the expected failure passed.
+But it lost confirmed data after one lost disk. Objects were put while one node was away, and one of their two holders was then emptied. It never copied them back, and with the other holder stopped they were called missing. The same steps pass without that change.
+
+No rule among store nodes alone can do better. Once the nodes that saw a deletion have lost their disks, the remaining folder is the same as if there had been no deletion, and then it holds the last replica.
+Only the cleaner knows what the map names, and it can list the store only once enough nodes have copied what they lack. Nor can a store node hold back whatever predates the erasure's record, since a segment also holds other tables' files.
+
+The third case could be narrowed if a node asked its peers for deletions before each pass over its objects, and not only once after its start. That was not run. A frozen peer would then delay every such pass by 3 s, and a full node begins one ten times a second.
 
 ## Cost
 
