@@ -1,5 +1,7 @@
 package almanac.cli;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +14,7 @@ import almanac.client.Table;
 import almanac.engine.core.Role;
 import almanac.reference.KnownBug;
 import almanac.server.backup.Backup;
+import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
 import almanac.server.backup.Target;
 import almanac.server.config.ClusterConfig;
@@ -23,6 +26,7 @@ import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.node.RunningNode;
 import almanac.server.pointer.PointerService;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -37,7 +41,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,16 +62,20 @@ class EmptyStoresTest {
     private LocalCluster cluster;
 
     private void start(int stores) throws Exception {
+        ClusterConfig config = layOut("cluster", stores);
+        PointerService.format(config, config.nodes().getFirst());
+        cluster = LocalCluster.open(config.folder());
+        cluster.up();
+        awaitSettled();
+    }
+
+    private ClusterConfig layOut(String folder, int stores) throws IOException {
         ClusterFiles.Member store = new ClusterFiles.Member("127.0.0.1", List.of(Role.STORE));
         ClusterFiles.Member rest =
                 new ClusterFiles.Member("127.0.0.1", List.of(Role.POINTER, Role.COMMIT, Role.BUILD, Role.SERVE));
         List<ClusterFiles.Member> members = Stream.concat(Stream.of(rest), Collections.nCopies(stores, store).stream())
                 .toList();
-        ClusterConfig config = ClusterFiles.create(home.resolve("cluster"), members, FreePorts.find(), Map.of());
-        PointerService.format(config, config.nodes().getFirst());
-        cluster = LocalCluster.open(config.folder());
-        cluster.up();
-        awaitSettled();
+        return ClusterFiles.create(home.resolve(folder), members, FreePorts.find(), Map.of());
     }
 
     private void awaitSettled() throws Exception {
@@ -325,7 +336,7 @@ class EmptyStoresTest {
         Files.move(home.resolve("real-" + last.id()), disk(last));
         cluster.up();
         assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
-        assertThat(otherTable().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+        assertThat(table("other").get("a").row()).contains(Map.of("sku", "a", "price", "1"));
     }
 
     @Test
@@ -341,6 +352,51 @@ class EmptyStoresTest {
         assertThatThrownBy(cluster::up).hasMessageContaining("No store node has some files of");
     }
 
+    /** The one real folder lacks the table's data file. Three times in four it has the snapshot. */
+    @Test
+    void emptyFoldersAreRefusedAtTheFirstStartAfterARecovery() throws Exception {
+        start(1);
+        Random random = new Random(1);
+        createPrices()
+                .replace(Csv.of(IntStream.range(0, 60_000)
+                        .mapToObj(row -> row + "," + random.nextLong() + "x" + random.nextLong() + "\n")
+                        .collect(joining("", "sku,price\n", ""))));
+        Target backups = Target.of(home.resolve("backups"));
+        Backup.take(cluster.config(), backups, OptionalInt.of(1), new Tally());
+        cluster.retire();
+        cluster = LocalCluster.open(layOut("recovered", 4).folder());
+        List<NodeConfig> stores = cluster.config().with(Role.STORE);
+        for (NodeConfig store : stores) {
+            cluster.launch(store.id());
+        }
+        Recovery recovery = Recovery.of(backups);
+        recovery.into(cluster.config(), recovery.chooseVersion(OptionalLong.empty()), new Tally());
+        cluster.killAll();
+        NodeConfig real = Collections.min(stores, comparingLong(this::largestObjectOf));
+        List<NodeConfig> unmounted =
+                stores.stream().filter(store -> !store.equals(real)).toList();
+        for (NodeConfig store : unmounted) {
+            takeDisk(store, store.id());
+        }
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+
+        cluster.killAll();
+        for (NodeConfig store : unmounted) {
+            putBack(store);
+        }
+        cluster.up();
+        assertThat(table("prices").get("7").row()).isPresent();
+    }
+
+    private long largestObjectOf(NodeConfig store) {
+        return Stream.ofNullable(disk(store).resolve("large").toFile().listFiles(File::isFile))
+                .flatMap(Stream::of)
+                .mapToLong(File::length)
+                .max()
+                .orElse(0);
+    }
+
     /** Leaves the cluster stopped. The stand-ins have objects, but none of these writes. */
     private void upgradeOnStandInsThatLack(Consumer<Table> writes) throws Exception {
         List<NodeConfig> stores = cluster.config().with(Role.STORE);
@@ -350,7 +406,7 @@ class EmptyStoresTest {
             deleteFrom(home.resolve(store.id()), TAG_AND_STANDING);
         }
         cluster.up();
-        writes.accept(otherTable());
+        writes.accept(table("other"));
         // A node is ready again only once it holds its share.
         cluster.kill(stores.getLast().id());
         cluster.up();
@@ -361,10 +417,10 @@ class EmptyStoresTest {
         }
     }
 
-    private Table otherTable() {
+    private Table table(String name) {
         ClusterConfig config = cluster.config();
         return Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())
-                .table("acme/other");
+                .table("acme", name);
     }
 
     /** Leaves the folders and the map as release 0.2.0-preview did. */

@@ -21,20 +21,19 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * The first releases took an empty store folder for the real one, and kept no record of that. Such folders differ from
- * the real ones only by the objects that they lack. So the first start after them looks for every table's files.
+ * Neither a recovery nor the first releases leave a record of which store folders they filled. A folder that stands in for an
+ * unmounted volume then differs from the real one only by the objects that it lacks. So the first start looks for every table's files.
  */
 final class Inheritance {
     private static final int TABLES_AT_ONCE = 32;
 
     private Inheritance() {}
 
-    /** Whether no start has yet named the folders that those releases used, and the operator has given up no file. */
+    /** Whether the map has tables, but names no folder yet. Until it does, only the operator's force makes a folder settled. */
     static boolean isInDoubt(Changes map, List<Testimony> words) {
-        return words.stream()
-                        .anyMatch(word -> word.standing() == Standing.INHERITED || word.standing() == Standing.UNUSED)
-                && words.stream().noneMatch(word -> Admission.isForced(word.standing(), word.tag()))
-                && FolderTag.FAMILY.in(map).isEmpty();
+        return FolderTag.FAMILY.in(map).isEmpty()
+                && words.stream().noneMatch(word -> word.standing() == Standing.SETTLED)
+                && Pointer.FAMILY.in(map).values().stream().anyMatch(Pointer::exists);
     }
 
     /** Blocks. Fails with a {@link Refusal} if a file is in no folder, and with {@code UNAVAILABLE} unless all store nodes answer. */
@@ -59,7 +58,7 @@ final class Inheritance {
                 .handle((_, failure) -> switch (failure == null ? null : AlmanacException.unwrap(failure)) {
                     case MissingObjectException _ ->
                         throw new Refusal(
-                                "No store node has some files of %s, as when volumes weren't mounted under the earlier release. Put back the disks that belong together. If the files are lost, give them up with `almanac cluster force --store` on any store node"
+                                "No store node has some files of %s, as when volumes aren't mounted, or weren't under an earlier release. Put back the disks that belong together. If the files are lost, give them up with `almanac cluster force --store` on any store node"
                                         .formatted(table));
                     case AlmanacException silence -> throw silence;
                     // Damage says nothing about whose the folders are.
