@@ -125,7 +125,7 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | journal: an earlier client's `where` | within the promises | Only read. It takes columns `name` and `name:en`, where 96c6bcdd refused the request, so no working program changes. The longest name is the documented reading |
 | client-REPORT: 0.2.0's upload rerun by this build | within the promises | Only read. The changelog says to finish those before the upgrade |
 | client-REPORT: a file between a save and its Undo | open | Ran. r2-client-5; the page now asks |
-| client-REPORT: the old sync beside the new | open | Ran both programs. The old one sent a bucket's object once more, over a merge, but not a URL. old-sync-beside-the-new.md |
+| client-REPORT: the old sync beside the new | fixed | Ran both programs. The old one sent a bucket's object once more, over a merge, but not a URL. old-sync-beside-the-new.md |
 | client-REPORT: JSON Lines isn't asked about; no second-round question without a preview | within the promises | Only read. No export is JSON Lines, and uploads.md says that a cell as exported is untouched. web.md said too much, and is corrected |
 | client-REPORT: a redirect's query | fixed | Ran. sync-redirect-to-another-query |
 | LEADS `recover` 1, a skipped step | fixed | `BackupFolderTest` fails without the fix |
