@@ -82,4 +82,6 @@ Its finds have names that begin with `r4-`.
 
 Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer: [`TwinsTest`'s 7200156](bugs/empty-partitions-multiplied.md), and [`promisesHoldWhereFeedsMeet`'s 7100216](bugs/purge-repeated-its-rounds.md). Both causes are fixed.
 
+They played 661 more stories on 5f26c89c. One failed, and led to [a wrong answer](bugs/ranges-restored-over-shards.md). With that fix added to 86fc6351, none of 2,771 further stories failed. Only 43 of all these were undos over long logs, which are slow.
+
 [The leads](leads.md) have a page of their own.
