@@ -21,7 +21,8 @@ When a process exits, Java takes what is waiting in its output pipe, and closes 
 
 ## Cost
 
-One more process and copy of the bytes, and the Java client needs `cat` except on Windows, which was not tried. A command that leaves a daemon on its output never ends, as in a shell's pipeline. Nor does a shell see the exit code of such a filter.
+One more process and copy of the bytes, and the Java client needs `cat` except on Windows, which was not tried. A command that leaves a daemon on its output never ends, as in a shell's pipeline. Nor does a shell see the exit code of such a filter, so one that fails goes unnoticed.
+On early builds of Java 17 the fix [leaks descriptors](r5-vclient-6.md).
 
 ## Test
 

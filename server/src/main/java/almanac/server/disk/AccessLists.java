@@ -26,8 +26,7 @@ public final class AccessLists {
     public static byte[] read(Path file) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment list = arena.allocate(MOST_BYTES);
-            long length = Libc.call(
-                    GET, arena.allocateFrom(file.toString()), arena.allocateFrom(ATTRIBUTE), list, MOST_BYTES);
+            long length = Libc.call(GET, Libc.path(arena, file), arena.allocateFrom(ATTRIBUTE), list, MOST_BYTES);
             return list.asSlice(0, Math.max(0, length)).toArray(JAVA_BYTE);
         }
     }
@@ -49,7 +48,7 @@ public final class AccessLists {
         try (Arena arena = Arena.ofConfined()) {
             return Libc.call(
                             SET,
-                            arena.allocateFrom(file.toString()),
+                            Libc.path(arena, file),
                             arena.allocateFrom(ATTRIBUTE),
                             arena.allocateFrom(JAVA_BYTE, list),
                             (long) list.length,

@@ -1,16 +1,28 @@
 package almanac.server.disk;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
 
 /** The few calls of the C library that Java has no method for. */
 public final class Libc {
+    private static final Charset OF_PATHS = Charset.forName(System.getProperty("sun.jnu.encoding"));
+
     private Libc() {}
+
+    /** In the locale's encoding, as Java's own calls give it. */
+    public static MemorySegment path(Arena arena, Path path) {
+        return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(OF_PATHS));
+    }
 
     /** One that returns an int. */
     public static MethodHandle function(String name, MemoryLayout... arguments) {

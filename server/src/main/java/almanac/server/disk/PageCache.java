@@ -39,7 +39,7 @@ public final class PageCache {
     private static void toTheEnd(MethodHandle call, Path file, long from, int how) throws IOException {
         int descriptor;
         try (Arena arena = Arena.ofConfined()) {
-            descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
+            descriptor = (int) OPEN.invokeExact(Libc.path(arena, file), READ_ONLY);
             if (descriptor >= 0) {
                 int _ = (int) call.invokeExact(descriptor, from, 0L, how);
                 int _ = (int) CLOSE.invokeExact(descriptor);
