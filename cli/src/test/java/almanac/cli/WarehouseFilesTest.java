@@ -3,7 +3,12 @@ package almanac.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.terminal.Exit;
+import almanac.reference.KnownBug;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +34,49 @@ class WarehouseFilesTest {
                 .startsWith(0x1f, 0x8b);
         almanac.ok("upload acme/spelled spelled.zstd");
         almanac.ok("upload acme/spelled spelled.csv.gzip");
+    }
+
+    @Test
+    void emptyPartIsLeftOutOnlyIfItIsWholeAndALaterMarkerVouchesForIt() throws Exception {
+        Path folder = Files.createDirectory(almanac.home().resolve("sparse"));
+        Path part = folder.resolve("part-0.json.gz");
+        byte[] empty = HexFormat.of().parseHex("1f8b080000000000000303000000000000000000");
+        Files.write(part, empty);
+        almanac.write("sparse/part-1.json", "{\"id\":\"a\"}\n");
+        assertSparseIsRefused("may have died");
+        Path marker = Files.createFile(folder.resolve("_SUCCESS"));
+        Files.setLastModifiedTime(marker, FileTime.fromMillis(0));
+        assertSparseIsRefused("may have died");
+
+        Files.write(part, new byte[0]);
+        assertSparseIsRefused("only just opened");
+
+        Files.write(part, Arrays.copyOf(empty, empty.length - 1));
+        Files.setLastModifiedTime(marker, Files.getLastModifiedTime(part));
+        assertSparseIsRefused("stops before its end");
+
+        Files.write(part, empty);
+        Files.setLastModifiedTime(marker, Files.getLastModifiedTime(part));
+        assertThat(almanac.ok("upload acme/sparse sparse --json")
+                        .json()
+                        .required("rows")
+                        .asLong())
+                .isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug("r5-client-5")
+    void folderWithAPartOfNoBytesAndALaterMarkerLoads() throws Exception {
+        Files.createDirectory(almanac.home().resolve("plain"));
+        almanac.write("plain/part-0.json", "");
+        almanac.write("plain/part-1.json", "{\"id\":\"a\"}\n");
+        almanac.write("plain/_SUCCESS", "");
+        assertThat(almanac.run("upload acme/sparse-plain plain").err()).doesNotContain("plain/part-0.json");
+    }
+
+    private void assertSparseIsRefused(String cause) throws Exception {
+        assertThat(almanac.run("upload acme/sparse sparse").expect(Exit.REFUSED).err())
+                .contains("sparse/part-0.json.gz", cause);
     }
 
     @Test

@@ -2,6 +2,7 @@ package almanac.sync;
 
 import almanac.sync.Bucket.OpenUpload;
 import almanac.sync.Listing.Summary;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -189,12 +190,16 @@ final class BucketOrigin implements Origin {
             }
             List<String> digests = new ArrayList<>();
             List<Piece> pieces = new ArrayList<>();
+            List<Piece> empty = new ArrayList<>();
             for (S3Object file : files) {
-                String digest = bucket.copy(file, OutputStream.nullOutputStream());
+                ByteArrayOutputStream small = new ByteArrayOutputStream();
+                String digest = bucket.copy(
+                        file, file.size() <= EmptyPart.MOST_BYTES ? small : OutputStream.nullOutputStream());
                 digests.add(digest);
-                pieces.add(new Part(file.key(), () -> fetch(file, digest, spool)));
+                Piece piece = new Part(file.key(), () -> fetch(file, digest, spool));
+                (isMarked && EmptyPart.is(small.toByteArray()) ? empty : pieces).add(piece);
             }
-            return found(Stamp.digestOfAll(digests), pieces);
+            return found(Stamp.digestOfAll(digests), pieces.isEmpty() ? empty : pieces);
         }
 
         private Found found(String digest, List<Piece> pieces) {

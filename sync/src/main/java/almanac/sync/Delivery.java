@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class Delivery {
     private final @Nullable UploadOptions refusingDuplicates;
     private final UploadOptions given;
     private final Note note;
+    private final Map<RefusedException, String> refusedFiles = new ConcurrentHashMap<>();
     private UploadOptions begun;
 
     /** The table's version when this pass saw the source. */
@@ -66,6 +69,17 @@ final class Delivery {
     UploadResult send(Origin.Found found, String tag) throws IOException {
         String condition = note.condition() + (firstSeenAt < seenAt ? " " + firstSeenAt : "");
         return send(found, begun.source(tag).ifSource(condition));
+    }
+
+    /** The cluster doesn't know the name of a part that it finds empty. */
+    String explain(RefusedException refused) {
+        String message = refused.problem().message();
+        String file = refusedFiles.get(refused);
+        return file == null
+                ? message
+                : file + ": " + message
+                        + " Its writer may have died. A compressed part of no text is left out only if the export"
+                        + " has a new " + Listing.MARKER + " and a part with columns.";
     }
 
     /** The files' order only chooses among differing rows of a key that is in several of them. Dry runs tell whether there are any. */
@@ -145,6 +159,11 @@ final class Delivery {
             upload.putPart(number, labels.of(file, piece.name()));
             Files.delete(file);
             return number;
+        } catch (RefusedException refused) {
+            if (refused.code().equals("empty_upload")) {
+                refusedFiles.put(refused, piece.name());
+            }
+            throw refused;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -139,8 +139,10 @@ final class Feed {
             return ended(Result.UPLOADED, "upload " + result.upload() + " made version " + result.version());
         } catch (RefusedException e) {
             if (isLasting(e)) {
-                refusal = new Refusal(found.stamp(), messageOf(e), System.nanoTime());
-            } else if (LOST_RACES.contains(e.code())
+                refusal = new Refusal(found.stamp(), delivery.explain(e), System.nanoTime());
+                return ended(Result.FAILED, refusal.message);
+            }
+            if (LOST_RACES.contains(e.code())
                     && !e.code().equals("source_changed")
                     && new Note(table, address).condition().equals(note.condition())) {
                 // No other sync has won. A new try would hide that it takes a later base.

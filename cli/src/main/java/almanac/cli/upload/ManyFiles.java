@@ -13,9 +13,11 @@ import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.WriteOptions;
 import almanac.engine.core.Limits;
+import almanac.sync.EmptyPart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -232,6 +234,10 @@ final class ManyFiles implements InParts {
             String name = sources.get(part - 1).name();
             error.put("file", name);
             message = message.startsWith(name) ? message : name + ": " + message;
+            if (sources.size() > 1 && refused.code().equals("empty_upload")) {
+                message +=
+                        " Its writer may have died, or only just opened it. If the export is whole, delete this file.";
+            }
         }
         return new Failure(Exit.of(refused), error.put("message", message).without("part"));
     }
@@ -264,6 +270,25 @@ final class ManyFiles implements InParts {
         if (files.isEmpty()) {
             throw new Failure(Exit.USAGE, folder + " has no files. Check the job that fills it");
         }
-        return files;
+        return withoutEmptyParts(files, folder.resolve("_SUCCESS"));
+    }
+
+    /** A file of no bytes stays, to be refused: a copy of the folder may have written the marker, and only opened that file. */
+    private static List<Path> withoutEmptyParts(List<Path> files, Path marker) throws IOException {
+        if (!Files.isRegularFile(marker)) {
+            return files;
+        }
+        FileTime markedAt = Files.getLastModifiedTime(marker);
+        List<Path> others = new ArrayList<>();
+        for (Path file : files) {
+            boolean isEmpty = Files.isRegularFile(file)
+                    && Files.size(file) <= EmptyPart.MOST_BYTES
+                    && EmptyPart.is(Files.readAllBytes(file))
+                    && Files.getLastModifiedTime(file).compareTo(markedAt) <= 0;
+            if (!isEmpty) {
+                others.add(file);
+            }
+        }
+        return others.isEmpty() ? files : others;
     }
 }
