@@ -216,3 +216,13 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | reads-16 printed WRONG once: 19 reads failed at a restarted serving node, after 2.2 s | real on crowded cores; no fix tried | Ran. On four cores that the whole cluster shared, five restarts gave no failure and at most 0.6 s. With 12 busy processes that each got a node's share of those cores, 31 reads failed after 2.2 to 2.5 s, with the same message. All were in the first batches, and the next batches took 1.9 and 0.8 s. A running node took 0.3 s. With 32 such processes, 63 failed. The port opens once the copies are loaded, and a forwarded lookup ends after 2 s (R3). The time probably goes on first use of code and links, as in first-lookup-paid-for-connecting.md; no stacks were sampled |
 | reads-1 printed UNSURE | the harness | Its copies must take 2.6 s to load, and took 1.9 s, and 2.4 s in a rerun. With 18 million rows for its 6, they took 5.1 s, and none of 757 lookups failed: RIGHT |
 | members-6 printed UNSURE | the harness | It waits 25 s for all tables, which ran out at a load of 280. Its next look could read all 20, and it prints UNSURE for an empty list of failures. The rerun printed RIGHT |
+| Both examples turn bytes that aren't UTF-8 into U+FFFD | real; no fix tried | A tester saw it once. JSON Lines are UTF-8, but other lines are meant to pass as they are |
+| A `--from` rerun after a lost reply commits again if its rows come in another order | not tried | A tester read it |
+| An interrupted `Csv.ofOutput` call, or TERM to the command line alone, leaves a silent command running | not tried | A tester saw it once. Nothing was committed |
+| A restart resets a store node's eight minutes until a wipe, so frequent restarts may keep purged bytes | not tried | A tester read it |
+| After 100 cold starts, `--keep` may no longer delete earlier backups | not tried | A tester read it |
+| A recovery into a folder from `cluster init` doesn't mention settings that differ | not tried | A tester read it |
+| Wrong file, patch, a merge that removes the row, undo: the row keeps the undone file's other cells | not settled | A tester saw it. U3 lets a patched row stay whole, and U40 suggests otherwise |
+| After both builders' disks were full, the cluster took 62 s to be ready | not tried | A tester saw it once. A2 allows 3 minutes |
+| `ofRetry` around three calls of an upload in parts gives `Refused` for a committed one | not settled | A tester saw it on every rerun. It is meant for one write |
+| A table that 0.2.0 replaced loses its `last_replace` at its first merge after the upgrade | not tried | A tester read it |

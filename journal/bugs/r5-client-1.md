@@ -1,7 +1,7 @@
 # `--from` and `Csv.ofOutput` committed the start of a command's output
 
 Names: r5-client-1
-State: fixed. No release had it
+State: fixed
 
 ## Who found it
 

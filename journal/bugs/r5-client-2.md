@@ -1,7 +1,7 @@
 # `--from` ran its command in another locale than the caller's
 
 Names: r5-client-2
-State: fixed. No release had it
+State: fixed
 
 ## Who found it
 

@@ -1,7 +1,7 @@
 # `--from` lost the caller's variables whose names the launcher uses
 
 Names: r5-vclient-3
-State: fixed. No release had it
+State: fixed
 
 ## Who found it
 
