@@ -3,7 +3,6 @@ package almanac.engine.build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.admit.Workspace;
-import almanac.engine.history.History;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
 import almanac.engine.history.TableScan;
@@ -11,10 +10,8 @@ import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Upload;
 import almanac.engine.rebase.Merged;
-import almanac.engine.storage.Damage;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
-import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Decoder;
 import almanac.format.cells.Key;
@@ -38,11 +35,10 @@ import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
-import almanac.format.snapshot.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +58,6 @@ public final class MergeBuilder {
     private final CopiedFile copies;
     private FileChanges changes = FileChanges.NONE;
     private long namedErased;
-
-    /** While an earlier release's upload can be undone, and the version before it isn't kept yet, any key may have had edits. */
-    private boolean logsAll;
 
     /** Only for a dry run: the previous file's rows of the keys that it names. */
     private final List<Run> namedBefore = new ArrayList<>();
@@ -133,9 +126,7 @@ public final class MergeBuilder {
         long partitionBytes = Workspace.PARTITION_COPIES * (rows.recordBytes() >> runBits)
                 + (upload.plan().commits() ? 0 : node.sizes().runFileBytes());
         RunWriter traces = new RunWriter(node, () -> objects, table.hash(), runBits);
-        List<Layer> keptEdits = unlessLost(this::keptEdits, List.of());
-        Tenure unlisted = new History(node).recordedTenure(table);
-        logsAll = unlisted != null && !unlisted.created();
+        UndoableEdits undoable = new UndoableEdits(node, upload.table(), table);
         Terms terms = upload.after(table).terms(node.clock().read());
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
         Tasks.forEach(
@@ -149,7 +140,7 @@ public final class MergeBuilder {
                     for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
                         SortedRows.Some some = sorted.read(slice);
                         compare(slice, some, records, oldRecords);
-                        trace(slice, some, keptEdits, terms, keys);
+                        trace(slice, some, undoable, terms, keys);
                     }
                     run.add(partition, records);
                     traces.add(partition, keys);
@@ -163,28 +154,15 @@ public final class MergeBuilder {
         return new Merged(run.finish(), traces.finish(), changes);
     }
 
-    /** The edits that an undo of the table's file would bring back. */
-    private List<Layer> keptEdits() {
-        return table.lineage().kept().stream()
-                .filter(kept ->
-                        kept.version() == table.lineage().tenure().version() - 1 && new History(node).keepsUndo(table))
-                .flatMap(kept ->
-                        Run.layers(node.snapshots().snapshot(kept.snapshot()).edits()).stream())
-                .toList();
-    }
-
     /** The rounds log the keys that have entries. Those whose edits the table's file has ended may have none. */
-    private void trace(Slice slice, SortedRows.Some rows, List<Layer> keptEdits, Terms terms, RunBuffer out) {
-        SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
-        Values kept = keptEdits.isEmpty()
-                ? new Values()
-                : unlessLost(() -> reader.find(keptEdits, slice, KeyBatch.of(rows.keys())), new Values());
+    private void trace(Slice slice, SortedRows.Some rows, UndoableEdits undoable, Terms terms, RunBuffer out) {
+        IntPredicate mayHaveEdits = undoable.among(slice, rows.keys());
         node.compute(() -> {
             for (int index = 0; index < rows.keys().size(); index++) {
                 Key key = rows.keys().get(index);
                 out.add(
                         key,
-                        logsAll || kept.has(index)
+                        mayHaveEdits.test(index)
                                 ? Trace.ofMerge(
                                         terms,
                                         valueOf(key, rows.cells().get(index)).cellsOver(null),
@@ -193,18 +171,6 @@ public final class MergeBuilder {
             }
             return true;
         });
-    }
-
-    /** A kept version that has expired or is damaged can't come back, and stops no merge. */
-    private static <T> T unlessLost(Supplier<T> read, T none) {
-        try {
-            return read.get();
-        } catch (RuntimeException e) {
-            if (!Damage.isLoss(e)) {
-                throw e;
-            }
-            return none;
-        }
     }
 
     private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable OldRows oldOut) {

@@ -200,6 +200,23 @@ public final class History {
                         : keptAt(current, tenure.version() - 1) != null);
     }
 
+    /** Whether the history may still have the rows from before the table's tenure, with edits. What can't be read now may be later. */
+    public boolean mayHaveEditsBeforeTenure(Table current) {
+        long version = current.lineage().tenure().version() - 1;
+        if (version < Math.max(1, current.base().oldestVersion())) {
+            return false;
+        }
+        try {
+            Snapshot before = find(current.snapshot(), version);
+            return before != null && !before.edits().isEmpty();
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e)) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
     /** The upload that brought the table's file, or 0. For a file of release 0.2.0 only the history knows. */
     public long firstSending(Table current) {
         Tenure tenure = current.lineage().tenure();
