@@ -226,3 +226,6 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | After both builders' disks were full, the cluster took 62 s to be ready | not tried | A tester saw it once. A2 allows 3 minutes |
 | `ofRetry` around three calls of an upload in parts gives `Refused` for a committed one | not settled | A tester saw it on every rerun. It is meant for one write |
 | A table that 0.2.0 replaced loses its `last_replace` at its first merge after the upgrade | not tried | A tester read it |
+| A marked prefix with only an empty gzip part and a README.txt made a new table of the README's lines | not settled | A tester saw it once |
+| Sync's refusal of a cut gzip names a part's number, and no file | not tried | A tester saw it once |
+| A first start that crashes with only some store folders enrolled skips the search for files at the next | not tried | A fixer read it |

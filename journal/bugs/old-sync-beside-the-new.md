@@ -1,7 +1,7 @@
 # A sync of 0.3.0-preview sends a bucket's unchanged file again, over later merges
 
-Names: old-sync-beside-the-new
-State: fixed
+Names: old-sync-beside-the-new, r5-vsync-1
+State: open. It is narrowed to URLs
 
 ## Who found it
 
@@ -22,10 +22,12 @@ The old sync still sends a source that has changed, and the new one doesn't send
 
 Both programs were run in turn against SeaweedFS, for an object and for a prefix. Each merged row stayed until the next export.
 
+A tester then showed what is left. If a URL's file is written again with the same bytes, the old sync sends it, as it does when it runs alone. The committer could compare the digests in its tag and the note. That was not tried.
+
 ## Cost
 
 Until the source changes, each pass of the old sync fetches it up to three times, and fails with advice to stop or upgrade that sync.
 
 ## Test
 
-`OlderSyncTest` fails without the fix. It sends the old program's request, and doesn't run that program.
+`OlderSyncTest` fails without the fix. It sends the old program's request, and doesn't run that program. Its `sendsNoWebFileThatWasWrittenAgainWithTheSameBytes` is expected to fail.

@@ -1,6 +1,6 @@
 # `--from` lost the caller's variables whose names the launcher uses
 
-Names: r5-vclient-3
+Names: r5-vclient-3, r5-vsync-2
 State: fixed
 
 ## Who found it
@@ -17,7 +17,7 @@ A variable that came from the environment stays exported when a script assigns i
 
 ## Fix
 
-The launcher notes the caller's values first, and puts them back just before it starts Java.
+The launcher notes the caller's values first, and puts them back just before it starts Java. It does the same for exported functions and `SHELLOPTS`, which the next tester found (r5-vsync-2).
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`UploadTest.aCommandGetsTheCallersVariablesThoughTheLauncherHasTheirNames`, which fails without the fix. It takes the names from the scripts, so it notices a new one.
+`UploadTest.aCommandGetsTheCallersVariablesThoughTheLauncherHasTheirNames`, which fails without the fix. It takes the names from the scripts, so it notices a new one. `aCommandGetsTheShellOptionsAndFunctionsThatItsCallerExports` has the rest.

@@ -468,6 +468,15 @@ class UploadTest {
     }
 
     @Test
+    void aCommandGetsTheShellOptionsAndFunctionsThatItsCallerExports() throws Exception {
+        almanac.ok(
+                Map.of("SHELLOPTS", "braceexpand", "BASH_FUNC_fail%%", "() { echo mine; }"),
+                "upload acme/shell --from 'echo k; false; echo a$never_set; fail'");
+
+        assertThat(almanac.ok("export acme/shell").out().lines()).containsExactlyInAnyOrder("k", "a", "mine");
+    }
+
+    @Test
     void aLostReplyToAnUnsentFileIsSettledByTheSameCommand() throws Exception {
         almanac.write("unsent.csv", FILE);
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
