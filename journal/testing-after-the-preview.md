@@ -78,6 +78,21 @@ Its finds have names that begin with `r4-`.
 | Fixes of the store, the cleaner and restarts | 9bde90c8 | A cost of a fix, and a lead | Forced starts, and purges with a store node away |
 | Fixes of undos and repeats | f6e28756 | 1, new | Seven undos over long logs equalled their twins |
 
+## The fifth testing
+
+Its finds have names that begin with `r5-`. The load was often over 200.
+
+| Tester | Build | Found | Held |
+|---|---|---|---|
+| The core | bbdbd1a9 | 1, a lasting outage | 594,732 recorded requests under 156 faults, with power cuts and full, hung and dead disks. Of the promises, 146 held, 13 were flagged in the run with that outage, and **225 were not checked** |
+| Clients and connectors | bbdbd1a9 | 6, two of them losses | 57 uploads and 124,000 lookups of the Java client under 28 faults, and 85 commits of three syncs |
+| The operator's tools | bbdbd1a9 | 2, one a loss | The README from a fresh clone with an empty Maven repository, and about 25 changes of members under load |
+| Fixes of the clients | 2088c1cf | 7. Three were new, two of them losses, whose cause was undone | 30 uploads with `--from` under 14 faults |
+| Fixes of the cleaner, copies and backups | 2088c1cf | 2 older losses, with one cause | 42,000 lookups of ranges, and recoveries of 200 tables |
+| The fix of the pointer leader | 3a50c348 | None | About 50 rounds of faults, with three and five voters |
+| Fixes of first starts | b7f9c2b2 | 2 wrong sentences | Killed upgrades from all four releases, and recoveries of their backups |
+| Fixes of sync and the launcher, and the page | b7f9c2b2 | 2 remainders | Edits, uploads and undos in a browser, also with lost replies |
+
 ## Fresh seeds
 
 Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer: [`TwinsTest`'s 7200156](bugs/empty-partitions-multiplied.md), and [`promisesHoldWhereFeedsMeet`'s 7100216](bugs/purge-repeated-its-rounds.md). Both causes are fixed.

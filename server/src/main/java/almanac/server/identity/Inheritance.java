@@ -58,7 +58,7 @@ final class Inheritance {
                 .handle((_, failure) -> switch (failure == null ? null : AlmanacException.unwrap(failure)) {
                     case MissingObjectException _ ->
                         throw new Refusal(
-                                "No store node has some files of %s, as when volumes aren't mounted, or weren't under an earlier release. Put back the disks that belong together. If the files are lost, give them up with `almanac cluster force --store` on any store node"
+                                "No store node has some files of %s, as when volumes aren't mounted, or weren't under an earlier release. Put back the disks that belong together. If the files are lost, give them up with `almanac cluster force --store` on any store node. After a recovery, recover again, or force all store nodes but two, and at least one"
                                         .formatted(table));
                     case AlmanacException silence -> throw silence;
                     // Damage says nothing about whose the folders are.
