@@ -171,7 +171,7 @@ public final class Compactor {
             if (firstNotes >= 0) {
                 return at -> firstNotes > 0 || !Notes.areEmpty(at.value());
             }
-            Set<Key> needless = needlessClears(table, layers, slice, clearedThrough);
+            Set<Key> needless = needlessClears(merge.table(), table, layers, slice, clearedThrough);
             return at -> {
                 if (!needless.isEmpty() && needless.contains(at.key())) {
                     newestDropped.accumulateAndGet(at.version(), Math::max);
@@ -214,11 +214,20 @@ public final class Compactor {
 
     /** No upload or undo that is open, or may yet be opened, has a base before this version. */
     private long forgettableVersion(TableName name, Table table) {
-        long openBases =
-                Upload.of(node.catalog(), name).mapToLong(Upload::base).min().orElse(Long.MAX_VALUE);
         long oldest = history.oldestCommit(table);
         long undoable = history.keepsUndo(table) ? table.lineage().tenure().version() : oldest;
-        return oldest <= 1 ? 0 : Math.min(openBases, Math.min(oldest, undoable));
+        return oldest <= 1 ? 0 : orOlderInUse(name, Math.min(oldest, undoable));
+    }
+
+    /**
+     * Lowers a version to the oldest that an open upload starts from. For an undo that is the one before its base, so
+     * that the undone merge's own traces stay. Read the history first: an undo that has pinned its version was opened
+     * before that expired, so the mirror has it by then.
+     */
+    private long orOlderInUse(TableName name, long version) {
+        return Upload.of(node.catalog(), name)
+                .mapToLong(upload -> upload.kind() == Upload.Kind.UNDO ? Math.max(0, upload.base() - 1) : upload.base())
+                .reduce(version, Math::min);
     }
 
     /**
@@ -226,7 +235,7 @@ public final class Compactor {
      * outlasts edits keeps its entry, so that the next upload meets the key and ends that note. So does one whose
      * edit the undo of a merge may still bring back, so that its merges are logged.
      */
-    private Set<Key> needlessClears(Table table, List<Layer> layers, Slice slice, long through) {
+    private Set<Key> needlessClears(TableName name, Table table, List<Layer> layers, Slice slice, long through) {
         if (through == 0) {
             return Set.of();
         }
@@ -241,7 +250,7 @@ public final class Compactor {
         if (needless.isEmpty()) {
             return needless;
         }
-        long oldest = history.oldestCommit(table);
+        long oldest = orOlderInUse(name, history.oldestCommit(table));
         List<Key> keys = node.compute(() -> needless.stream().sorted().toList());
         try {
             List<Trace> traces = Traces.of(

@@ -77,10 +77,7 @@ class UndoableEditsTest {
         Scene.play(SHORT_MILLIS, Settings.Sizes.DEFAULT, 8, scene -> {
             edit(scene);
             UploadResult wrong = overwrite(scene);
-            String undoer = scene.front.id;
-            int[] writes = {0};
-            Network.Hold commit = scene.network.holdRequests(
-                    message -> message.from().equals(undoer) && message.what().startsWith("Write") && ++writes[0] == 2);
+            Network.Hold commit = holdCommit(scene);
             CompletableFuture<Long> undo = scene.outside.spawn(() -> scene.undo(wrong));
             scene.cluster.within(SHORT_MILLIS, "the undo is to be committed", () -> commit.count() > 0);
             scene.front = scene.cluster.machine("build-2");
@@ -99,6 +96,37 @@ class UndoableEditsTest {
     }
 
     @Test
+    void mergesStayInTheUndoOfAMergeThatOutlastsItsVersionAndACompaction() {
+        Scene.large(scene -> {
+            edit(scene);
+            UploadResult wrong =
+                    scene.replace("mode=merge&overwrite_edits=true", "id,a", "a,x", "b,x", "c,x", "d,x", "e,x");
+            // The builder's compactions are writes too.
+            scene.outside.sleep(2000);
+            Network.Hold commit = holdCommit(scene);
+            CompletableFuture<Long> undo = scene.outside.spawn(() -> scene.undo(wrong));
+            scene.cluster.within(SHORT_MILLIS, "the undo is to be committed", () -> commit.count() > 0);
+            scene.front = scene.cluster.machine("build-2");
+            long later = scene.put("other", "a=0");
+            await(
+                    scene,
+                    "the merge leaves the history",
+                    (history, table) -> !history.keepsUndo(table) && history.oldestCommit(table) == later);
+            for (int edit = 0; scene.snapshot().edits().getFirst().newest() <= later; edit++) {
+                assertThat(edit).as("the oldest run is compacted").isLessThan(500);
+                scene.put("other" + edit, "a=0");
+            }
+
+            merge(scene);
+            assertThat(undo).isNotDone();
+            commit.release();
+            scene.outside.await(undo);
+
+            assertThat(scene.rows()).filteredOn(row -> !row.startsWith("other")).containsExactly(AS_IF_NEVER_SENT);
+        });
+    }
+
+    @Test
     void mergesLogNoRowsWhereNoUndoCanBringEditsBack() {
         Scene.play(10 * SHORT_MILLIS, SHORT_MILLIS, Settings.Sizes.DEFAULT, 8, scene -> {
             edit(scene);
@@ -111,6 +139,14 @@ class UndoableEditsTest {
             await(scene, "the kept version expires", (history, table) -> !history.keepsUndo(table));
             assertMergeIsNotLogged(scene, "unedited");
         });
+    }
+
+    /** An undo's first write opens it, and its second commits it. */
+    private static Network.Hold holdCommit(Scene scene) {
+        String undoer = scene.front.id;
+        int[] writes = {0};
+        return scene.network.holdRequests(
+                message -> message.from().equals(undoer) && message.what().startsWith("Write") && ++writes[0] == 2);
     }
 
     private static void assertMergeIsNotLogged(Scene scene, String key) {
