@@ -6,10 +6,10 @@ import almanac.reference.Edited;
 import almanac.reference.Incoming;
 import almanac.reference.LateUndo;
 import almanac.reference.Meeting;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An upload, a restore or an undo with some base, on top of some version, as the reference model needs it. */
@@ -72,13 +72,26 @@ record Merge(Model model, Request request, long base, long before) {
         return request instanceof Request.Restore restore ? restore.version() : base - 1;
     }
 
-    /** An undo gives columns their old names back. */
+    /** A restore or an undo gives columns their old names back. */
     private Map<String, String> renames() {
-        if (request instanceof Request.Undo) {
-            return model.renames(base).entrySet().stream()
-                    .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
+        return request instanceof Request.Upload upload
+                ? upload.renames()
+                : model.columns.backTo(source(), model.file(source()).columns(), before, presentColumns());
+    }
+
+    private List<String> presentColumns() {
+        return model.exists(before) ? model.file(before).columns() : List.of();
+    }
+
+    /** Tells the model what its commit does to the columns' names. */
+    void noteColumns(long version) {
+        Map<String, String> renames = renames();
+        model.columns.rename(version, renames);
+        if (!(request instanceof Request.Upload)) {
+            List<String> lacking = new ArrayList<>(model.file(source()).columns());
+            presentColumns().forEach(name -> lacking.remove(renames.getOrDefault(name, name)));
+            model.columns.bringBack(version, source(), lacking);
         }
-        return request instanceof Request.Upload upload ? upload.renames() : Map.of();
     }
 
     /** A run is far shorter than any {@code settle_hours} but 0, so all its uploads count as made at one moment. */

@@ -24,7 +24,7 @@ final class Model {
     private final NavigableMap<Long, Boolean> existence = new TreeMap<>(Map.of(0L, false));
     private final Map<DataFile, Digest> digests = new HashMap<>();
 
-    private final Map<Long, Map<String, String>> renames = new HashMap<>();
+    final ColumnIds columns = new ColumnIds();
 
     private final NavigableMap<Long, Kind> kinds = new TreeMap<>();
     private final NavigableMap<Long, LateUndo.Later> mergesAndRepeats = new TreeMap<>();
@@ -65,15 +65,6 @@ final class Model {
     void beginEra(long version, DataFile file, Kind kind) {
         kinds.put(version, kind);
         eras.put(version, new Era(file, new HashMap<>()));
-    }
-
-    /** The new name of each column that a version renamed. */
-    Map<String, String> renames(long version) {
-        return renames.getOrDefault(version, Map.of());
-    }
-
-    void setRenames(long version, Map<String, String> names) {
-        renames.put(version, names);
     }
 
     /** The uploads, restores and drops after one version, up to another. */

@@ -44,8 +44,8 @@ final class Replacement {
         if (merge.changesColumns()) {
             report.saw("commits that changed columns: " + request);
         }
+        merge.noteColumns(write.version());
         if (write.request() instanceof Request.Upload upload) {
-            model.setRenames(write.version(), upload.renames());
             upload.more().keySet().forEach(option -> report.saw("uploads committed with " + option));
             checkCounts(report);
             checkDifference(upload.file(), report);
