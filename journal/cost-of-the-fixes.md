@@ -93,3 +93,16 @@ A model ran the same job on 6c5a8310 and 96c6bcdd in turn. No answer was wrong o
 | 6c5a8310 | 7.48 | 4.5 | 81 | 3 |
 
 The older commit's one calm run was 0.4 s faster than the release's, so the fixes may cost about 5%. One run doesn't settle that.
+
+After the last fixes, a model ran it again on afebff70. No answer was wrong or lost. Only the end of each run's output was kept, which names the limits that it missed.
+
+| Commit | Live, s | Lookup p99, ms | Edit visible p99, ms | Waited for the host, CPU s |
+|---|---|---|---|---|
+| 96c6bcdd | 8.27 | **5.5** | **171** | 108 |
+| afebff70 | 6.92 | **5.02** | Under 100 | 60 |
+| 96c6bcdd | 7.01 | Under 5 | Under 100 | Under 4 |
+| afebff70 | 6.48 | **6.2** | Under 100 | Under 4 |
+| 96c6bcdd | 7.22 | Under 5 | Under 100 | Under 4 |
+| afebff70 | 7.42 | **5.25** | Under 100 | Under 4 |
+
+The job's time shows no cost. But lookups missed their 5 ms in all three runs, and on 6c5a8310 in none. That may be a cost of the last fixes, or noise. It was not traced.

@@ -95,7 +95,7 @@ Its finds have names that begin with `r5-`. The load was often over 200.
 | The fix of undos, for 15 minutes | fb5dfb7b | 1, a loss of the same kind | 419 random histories equalled their twins |
 
 The core's recorder ran again on fb5dfb7b, with 281,685 requests and 67 faults. Of the promises, 159 held and **223 were not checked**. U36 and U37 were flagged for one upload with `as_edits`. It changed a row that a later file had taken out, along with a column that the upload left alone.
-The model wanted a refusal, but U36 says that the row comes back. Without faults it came back with the present columns, and a change of the removed column got 409. So I take the model to be wrong, which nobody else has judged.
+The model wanted a refusal, but U36 says that the row comes back. Without faults it came back with the present columns, and a change of the removed column got 409. So the model is wrong, as another model agreed.
 
 The last mends had no tester: those of r5-vundo-1, r5-vsync-2, r5-vclient-4, r5-vclient-7 and r5-client-6.
 
