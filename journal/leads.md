@@ -229,3 +229,4 @@ LEADS and RECORDED are the first two of those lists, and a REPORT is a later tes
 | A marked prefix with only an empty gzip part and a README.txt made a new table of the README's lines | not settled | A tester saw it once |
 | Sync's refusal of a cut gzip names a part's number, and no file | not tried | A tester saw it once |
 | A first start that crashes with only some store folders enrolled skips the search for files at the next | not tried | A fixer read it |
+| `check-all`: a serving node refuses lookups as removed, up to 2 s before its removal ends, and without `stopping` | not settled | Seen in [the one whole run](testing-after-the-preview.md), where it broke `LOOKUPS_GO_ON`. No other node refused |

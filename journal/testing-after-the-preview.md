@@ -99,6 +99,13 @@ The model wanted a refusal, but U36 says that the row comes back. Without faults
 
 The last mends had no tester: those of r5-vundo-1, r5-vsync-2, r5-vclient-4, r5-vclient-7 and r5-client-6.
 
+## `check-all`, whole
+
+It ran on 1bc12d8e with seed 1, alone on the machine and with the nodes' own JVM options. It took 29 minutes for 240 faults and steps, and found no wrong answer or lost write. **It exited with 1**, for two reasons:
+
+- In the part `faults`, lookups that were sent straight to a serving node got 503 in the last 2 s of its removal. The node said that it was removed, and the checker excuses only one that says that it is stopping. It is not settled which of the two is wrong.
+- In the part `s3`, one `kill-at-commit` missed its aim.
+
 ## Fresh seeds
 
 Each seeded test of the engine played 300 fresh seeds on 37b38bd1. Two failed, neither by a wrong answer: [`TwinsTest`'s 7200156](bugs/empty-partitions-multiplied.md), and [`promisesHoldWhereFeedsMeet`'s 7100216](bugs/purge-repeated-its-rounds.md). Both causes are fixed.
