@@ -36,3 +36,24 @@ It isn't traced. The likely cause is that the whole load arrives at once on cold
 ## Where the time now is
 
 Sending takes about 4 s, and is bound by [the one connection](reused-arrays.md). The index takes most of the second after it, and [building it earlier lost](index-drafts.md).
+
+## The mixed load, and mixed lookups, on a calm machine
+
+A model ran these on commit 70a3544a, on a fresh 32-core EPYC machine. 0.3.0 was not run in turn. No answer was wrong.
+
+`bench replace --copies-dir /dev/shm --sample 2k --mixed` missed the lookups' guard in all three runs. The first lost up to 1.8 cores to the host.
+
+| Run | Live, s | Lookups' median and p99, ms | The generator's lateness, p99 | Longest edit, ms |
+|---|---|---|---|---|
+| 1 | 6.98 | 2.7, 40.5 | 11.3 | 154 |
+| 2 | 5.21 | 2.5, 24.3 | 5.8 | 46 |
+| 3 | 5.18 | 2.3, 14.0 | 4.0 | 57 |
+
+`bench mixed --styles valkey,client,mget --rounds 3 --threads 4`, three times, in ns of processor time for a key:
+
+| Tables | Valkey | `MGET` | The Java client's command | That client's own time |
+|---|---|---|---|---|
+| 100,000 | 580, 544, 505 | 953, 893, 878 | 1,093, 950, 926 | 890, 863, 834 |
+| 3,000 | 388, 381, 378 | 706, 593, 584 | 842, 753, 704 | 871, 939, 891 |
+
+So with 3,000 tables the client costs more than the server, although runs on a busy machine had said otherwise.
