@@ -153,7 +153,7 @@ public final class LastFiles {
     }
 
     /** Throws unless an upload of the file with that digest would give the table the very file that it has. */
-    Known prove(Upload upload, Table table, String digest, Encoding encoding) {
+    Contents.Digest prove(Upload upload, Table table, String digest, Encoding encoding) {
         Known known = node.catalog().get(Known.FAMILY, upload.table().toString());
         if (known == null
                 || !known.isOf(table)
@@ -167,7 +167,7 @@ public final class LastFiles {
                 || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
             throw unknown();
         }
-        return known;
+        return new Contents.Digest(known, table);
     }
 
     static AlmanacException unknown() {

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.Compactor;
 import almanac.engine.build.DifferenceBuilder;
+import almanac.engine.build.DuplicateLines;
 import almanac.engine.build.FileBuilder;
 import almanac.engine.build.HeldDifference;
 import almanac.engine.build.MergeBuilder;
@@ -11,11 +12,13 @@ import almanac.engine.build.NextShards;
 import almanac.engine.build.Repeats;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Workshop;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.history.History;
 import almanac.engine.history.MergeStamps;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Fold;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Received;
@@ -26,7 +29,6 @@ import almanac.engine.rebase.MetMerges;
 import almanac.engine.rebase.Overlaid;
 import almanac.engine.rebase.Replacement;
 import almanac.format.bytes.Address;
-import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
@@ -43,10 +45,8 @@ import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Standing;
 import almanac.format.snapshot.Table;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the file that an upload brings, as its {@link UploadPlan} says. Tasks only. */
 final class NextFile {
@@ -56,13 +56,6 @@ final class NextFile {
     private final Arrivals arrivals;
     private final UploadObjects objects;
     private final Supplier<Table> checkedTable;
-    private @Nullable MergeBuilder merge;
-    private @Nullable Supplier<Replacement> building;
-    private long widenedAt;
-    private boolean isWidened;
-    private @Nullable Table builtOn;
-    private UnaryOperator<List<Key>> unsent = UnaryOperator.identity();
-    private UnaryOperator<List<Key>> unrepeated = UnaryOperator.identity();
 
     /** {@code checkedTable} gives the table as it is now, and throws if the upload has no chance any more. */
     NextFile(
@@ -80,108 +73,65 @@ final class NextFile {
         this.checkedTable = checkedTable;
     }
 
-    /** {@code fresh} are the rows of the parts that don't just repeat the previous file's. */
-    Replacement of(Schema schema, List<Received> parts, RowSet fresh) {
+    /** For the table as it is now. A merge's rows go into the present file, and any file gets the columns that were added. */
+    BuiltFile of(Contents contents) {
+        Table table = checkedTable.get();
+        return switch (contents) {
+            case Contents.Parts parts -> ofParts(table, parts);
+            case Contents.Digest(LastFiles.Known file, Table proven) -> {
+                if (table.widenedAt() > proven.widenedAt()) {
+                    throw Upload.overtaken();
+                }
+                Replacement same =
+                        Replacement.of(proven.schema(), List.of(), proven.base().file());
+                yield BuiltFile.of(same.unchanged(), proven).describedBy(file.skipped(), file);
+            }
+            case Contents.Version(History.Pinned source, List<String> columns) ->
+                BuiltFile.of(
+                        new History(node)
+                                .explaining(
+                                        upload.table(),
+                                        source.table().version(),
+                                        () -> borrow(table, source.table(), columns)),
+                        table);
+            case Contents.Nothing _ -> BuiltFile.of(Replacement.of(table.schema(), List.of(), FileLayer.EMPTY), table);
+        };
+    }
+
+    private BuiltFile ofParts(Table table, Contents.Parts sent) {
+        List<Received> parts = sent.parts();
         boolean endsWithLineBreak =
                 parts.stream().noneMatch(part -> part.totals().endsInsideLine());
-        return switch (upload.plan()) {
-            case UploadPlan.Replace _ -> building(table -> replaced(table, schema, parts, fresh, endsWithLineBreak));
-            case UploadPlan.Merge _ ->
-                building(table -> {
-                    Schema wide = upload.columns().widened(table, schema);
-                    if (upload.columns().haveRulesMoved(table)) {
-                        Rechecking.require(
-                                node,
-                                fresh,
-                                schema,
-                                upload.columns().stored(schema),
-                                upload.columns().rules(table));
-                    }
-                    return merged(
-                            table,
-                            upload.columns().stored(wide),
-                            upload.columns().lacking(table, schema.columns()),
-                            widened(table, fresh, schema, wide),
-                            endsWithLineBreak);
-                });
-            case UploadPlan.AsEdits _ -> Replacement.of(schema, List.of(), whole(fresh, endsWithLineBreak));
-            case UploadPlan.Restore _ -> throw new IllegalStateException("a restore receives no rows");
-        };
-    }
-
-    /** Builds the same file for the table as it is now. A merge's rows go into the present file, and any file gets the columns that were added. */
-    Replacement again() {
-        if (building == null) {
-            throw Upload.overtaken();
+        try {
+            BuiltFile built = switch (upload.plan()) {
+                case UploadPlan.Replace _ -> replaced(table, sent.schema(), parts, sent.fresh(), endsWithLineBreak);
+                case UploadPlan.Merge _ -> merged(table, sent.schema(), sent.fresh(), endsWithLineBreak);
+                case UploadPlan.AsEdits _ ->
+                    BuiltFile.of(
+                            Replacement.of(sent.schema(), List.of(), whole(sent.fresh(), endsWithLineBreak)), table);
+                case UploadPlan.Restore _ -> throw new IllegalStateException("a restore receives no rows");
+            };
+            boolean isAsSent = built.replacement().schema().equals(sent.schema());
+            return built.describedBy(
+                    RowParser.Totals.skippedIn(
+                            parts.stream().map(Received::totals).toList()),
+                    isAsSent ? new LastFiles(node).describe(upload, parts) : null);
+        } catch (AlmanacException e) {
+            throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
         }
-        return building.get();
-    }
-
-    /** Whether columns were added to the table after the file was built. */
-    boolean isTooNarrowFor(Table table) {
-        return table.widenedAt() > widenedAt;
-    }
-
-    /** Whether the file has columns that were not sent. */
-    boolean isWidened() {
-        return isWidened;
-    }
-
-    /** For an undo of the upload that made the table. */
-    Replacement empty() {
-        return building(table -> Replacement.of(table.schema(), List.of(), FileLayer.EMPTY));
-    }
-
-    private Replacement building(Function<Table, Replacement> build) {
-        building = () -> {
-            Table table = checkedTable.get();
-            widenedAt = table.widenedAt();
-            return build.apply(table);
-        };
-        return building.get();
-    }
-
-    /** The table's last file, in place of one that is known to be the same. */
-    Replacement sameAs(Table table) {
-        widenedAt = table.widenedAt();
-        builtOn = table;
-        return Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
-    }
-
-    /** The table whose file the built one is a difference from. Any will do for one that is whole. */
-    Table builtOn() {
-        return builtOn != null ? builtOn : checkedTable.get();
-    }
-
-    /** Of keys that the built file lacks. It may {@linkplain Replacement#lacking lack} some that were sent. */
-    List<Key> unsentAmong(List<Key> lacking) {
-        return unsent.apply(lacking);
-    }
-
-    /** Of keys that merges have named. Where the upload repeats its base's row, the built file may have the merge's. */
-    List<Key> unrepeatedAmong(List<Key> named) {
-        return unrepeated.apply(named);
-    }
-
-    /** As much of the table as a dry run must compare with the file that was built. */
-    Table toCompare(Table table) {
-        return merge == null ? table : merge.narrowed(table);
     }
 
     RowFileWriter writer() {
         return new Receiver(node, workshop, upload, objects.writer(), arrivals).writer();
     }
 
-    private Replacement replaced(
+    private BuiltFile replaced(
             Table table, Schema schema, List<Received> parts, RowSet fresh, boolean endsWithLineBreak) {
-        builtOn = table;
         Schema wide = upload.columns().widened(table, schema);
         boolean marksRows = parts.stream().anyMatch(part -> part.repeated() != null);
         Table compared = marksRows ? lastWithColumns(table, schema) : table;
         HeldDifference held = arrivals.heldOf(parts);
         Repeats repeats = held != null ? held.repeats(compared) : Repeats.of(node, parts, compared, arrivals.previous);
-        unsent = keys -> repeats.unsentAmong(keys, arrivals.previous, compared);
-        unrepeated = keys -> repeats.unrepeatedAmong(keys, arrivals.previous, compared);
         DifferenceBuilder differences = new DifferenceBuilder(node, workshop, upload, arrivals, compared);
         // A file that was opened for comparing may have had fewer columns.
         Replacement built = table.widenedAt() > upload.base()
@@ -192,7 +142,10 @@ final class NextFile {
             built = Replacement.of(
                     wide, upload.columns().renames(table), whole(widened(table, all, schema, wide), endsWithLineBreak));
         }
-        return built.lacking(repeats.removedByMerges());
+        BuiltFile.Sent sent = new BuiltFile.Sent(
+                keys -> repeats.unsentAmong(keys, arrivals.previous, compared),
+                keys -> repeats.unrepeatedAmong(keys, arrivals.previous, compared));
+        return new BuiltFile(built.lacking(repeats.removedByMerges()), table, sent, null, null);
     }
 
     /** The table whose rows a file in these columns was compared with. Adding columns writes the row files anew. */
@@ -212,23 +165,37 @@ final class NextFile {
     }
 
     private RowSet widened(Table table, RowSet rows, Schema narrow, Schema wide) {
-        isWidened = !narrow.equals(wide);
-        return isWidened ? widening(table, narrow, wide).of(rows, writer()) : rows;
+        return narrow.equals(wide) ? rows : widening(table, narrow, wide).of(rows, writer());
     }
 
     private Widening widening(Table table, Schema narrow, Schema wide) {
         return new Widening(node, upload.table().tenant(), table.hash(), narrow, wide);
     }
 
-    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a fold would have to wait too. */
-    private Replacement merged(
-            Table table, Schema schema, List<String> lacking, RowSet rows, boolean endsWithLineBreak) {
+    private BuiltFile merged(Table table, Schema sent, RowSet fresh, boolean endsWithLineBreak) {
+        Schema wide = upload.columns().widened(table, sent);
+        if (upload.columns().haveRulesMoved(table)) {
+            Rechecking.require(
+                    node,
+                    fresh,
+                    sent,
+                    upload.columns().stored(sent),
+                    upload.columns().rules(table));
+        }
+        Schema schema = upload.columns().stored(wide);
+        List<String> lacking = upload.columns().lacking(table, sent.columns());
+        RowSet rows = widened(table, fresh, sent, wide);
         upload.checks().check(table, Replacement.of(schema, List.of(), FileLayer.EMPTY));
-        builtOn = table;
         objects.suit(table);
-        FileLayer previous = table.base().file();
         MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema, lacking);
-        merge = builder;
+        return new BuiltFile(
+                stored(table, schema, builder, rows, endsWithLineBreak), table, BuiltFile.Sent.AS_BUILT, builder, null);
+    }
+
+    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole, unless a fold would have to wait too. */
+    private Replacement stored(
+            Table table, Schema schema, MergeBuilder builder, RowSet rows, boolean endsWithLineBreak) {
+        FileLayer previous = table.base().file();
         Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects.writer()));
 
         // The next whole file is judged by how the last whole one ended.
@@ -266,20 +233,16 @@ final class NextFile {
     }
 
     /** Takes on another version's rows, with these columns and those that were added since the upload's base. */
-    Replacement borrow(Table source, List<String> columns) {
-        return building(table -> {
-            ColumnHistory history = table.lineage().columns();
-            if (!history.reaches(source.version())) {
-                throw ErrorCode.VERSION_EXPIRED.because(
-                        "The table no longer knows what became of the columns of version " + source.version()
-                                + ". Export that version, and upload it.");
-            }
-            List<Rename> renames =
-                    table.exists() ? history.backTo(source.version(), source.schema(), table.schema()) : List.of();
-            Schema wide =
-                    upload.columns().withAdded(table, renames, source.schema().plus(columns));
-            return wide.equals(source.schema()) ? shared(source, renames) : widened(source, renames, wide);
-        });
+    private Replacement borrow(Table table, Table source, List<String> columns) {
+        ColumnHistory history = table.lineage().columns();
+        if (!history.reaches(source.version())) {
+            throw ErrorCode.VERSION_EXPIRED.because("The table no longer knows what became of the columns of version "
+                    + source.version() + ". Export that version, and upload it.");
+        }
+        List<Rename> renames =
+                table.exists() ? history.backTo(source.version(), source.schema(), table.schema()) : List.of();
+        Schema wide = upload.columns().withAdded(table, renames, source.schema().plus(columns));
+        return wide.equals(source.schema()) ? shared(source, renames) : widened(source, renames, wide);
     }
 
     private Replacement widened(Table source, List<Rename> renames, Schema wide) {

@@ -302,13 +302,13 @@ public final class PartUploads {
         }
         // Before the attempt, whose refusal would end the upload.
         Table table = checkedTable(record);
-        LastFiles.Known file = new LastFiles(node).prove(upload, table, digest, encoding);
+        Contents.Digest file = new LastFiles(node).prove(upload, table, digest, encoding);
         log.checkRoom(upload.table());
         Outcome outcome =
                 log.run(new Versioned<>(Upload.FAMILY, record.name(), record.generation(), upload), workflow -> {
                     try {
                         workflow.setDigest(digest);
-                        return workflow.stageAndCommit(workflow.repeat(file, table), List.of());
+                        return workflow.commit(file);
                     } catch (AlmanacException e) {
                         if (!e.code().isRefusal()) {
                             throw e;

@@ -134,7 +134,7 @@ final class Resumer {
 
     private Outcome finish(UploadWorkflow workflow) {
         try {
-            return workflow.stageAndCommit(new SavedParts(node, parser, workflow).build(), List.of());
+            return workflow.commit(new SavedParts(node, parser, workflow).gather());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal() && !isDiskSound.getAsBoolean()) {
                 return passOn(workflow, e);

@@ -16,7 +16,6 @@ import almanac.engine.port.RowParser;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.Upload;
-import almanac.engine.rebase.Replacement;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.Cells;
 import almanac.format.cells.KeyKind;
@@ -51,7 +50,7 @@ final class SavedParts {
         this.records = Part.all(node.catalog(), upload.id());
     }
 
-    Replacement build() {
+    Contents.Parts gather() {
         // A part may have been saved between the commit's look at the parts and its swap. None is saved after that.
         int named = upload.progress().parts();
         if (!records.isEmpty() && records.lastKey() > named) {
@@ -71,7 +70,7 @@ final class SavedParts {
                 parts.length,
                 PARTS_AT_ONCE,
                 index -> parts[index] = inColumns(index + 1, schema, print));
-        return workflow.build(schema, List.of(parts));
+        return workflow.gather(schema, List.of(parts));
     }
 
     private List<String> columnsOf(int number) {

@@ -2,7 +2,6 @@ package almanac.engine.upload;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.build.Arrivals;
-import almanac.engine.build.DuplicateLines;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.NextShards;
 import almanac.engine.build.PreviousFile;
@@ -11,16 +10,12 @@ import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Versioned;
-import almanac.engine.core.AlmanacException;
-import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Problem;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.PointerStore;
-import almanac.engine.port.RowParser;
-import almanac.engine.port.SkippedLines;
 import almanac.engine.protocol.ChangedExport;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
@@ -58,14 +53,20 @@ import org.jspecify.annotations.Nullable;
  * One builder's attempt at an upload. What happens to an upload:
  *
  * <ol>
- *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, before the file is read.
- *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
- *       fetched by the copies, while edits flow on.
- *   <li><b>Build</b> ({@link NextFile}): the copies index the row files. A small table is sorted instead, and a file
- *       that is much like the previous one becomes a difference, as does a merge.
- *   <li><b>Rebase</b>: a replace takes in the merges that stand. The table's edits are rebased, with a {@link HeadStart} if they are many, then the edits and merges that came meanwhile ({@link CatchUp}), and the copies finish fetching.
- *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
+ *   <li><b>Begin</b> ({@link UploadLog#draft}): the committer records it with its base, before the file is read.
+ *   <li><b>Parts</b> ({@link Receiver}): the rows of each are packed into row files as they arrive. Each of those is saved and then
+ *       fetched by the copies, while edits flow on. A part may be given by its digest instead ({@link Contents}).
+ *   <li><b>Commit</b> ({@link #commit}), in three steps:
+ *       <ol>
+ *         <li><b>Build</b> ({@link NextFile}): the copies index the row files. A small table is sorted instead, and a file
+ *             that is much like the previous one becomes a difference, as does a merge.
+ *         <li><b>Rebase</b>: a replace takes in the merges that stand. The table's edits are rebased, with a {@link HeadStart} if they are many,
+ *             then the edits and merges that came meanwhile ({@link CatchUp}), and the copies finish fetching.
+ *         <li><b>Swap</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
+ *       </ol>
  * </ol>
+ *
+ * <p>{@link PartUploads} has a request for each of the three. In {@link Uploads}, one request is all of them.
  *
  * <p>A {@link SmallFile} is built first, and usually committed by the swap that would have opened its upload. A file that is
  * saved as edits is compared with its base in place of the last two steps ({@link ChangedExport}).
@@ -77,7 +78,8 @@ final class UploadWorkflow {
     /** A round this quick leaves the committer so few edits that it needn't be followed by another. */
     private static final long QUICK_ROUND_MILLIS = 50;
 
-    private static final class TooNarrowException extends RuntimeException {
+    /** The table has changed in a way that the file can't follow, so it is built again. */
+    private static final class OutdatedException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
@@ -93,7 +95,6 @@ final class UploadWorkflow {
     private final MergePause pause;
     private @Nullable String digest;
     private Outcome.@Nullable BytesRead bytesRead;
-    private LastFiles.@Nullable Known known;
 
     private int files;
     private int filesDone;
@@ -149,11 +150,8 @@ final class UploadWorkflow {
     }
 
     /** The parts are in order. */
-    Replacement build(Schema schema, List<Received> parts) {
+    Contents.Parts gather(Schema schema, List<Received> parts) {
         checkSize(parts);
-        SkippedLines skipped =
-                RowParser.Totals.skippedIn(parts.stream().map(Received::totals).toList());
-        known = new LastFiles(node).describe(upload, parts);
         List<FileRef> arrived =
                 parts.stream().flatMap(part -> part.files().stream()).toList();
         RowSet fresh = new RowSet(
@@ -161,46 +159,30 @@ final class UploadWorkflow {
                         ? new RowFileJoiner(node, checkedTable().hash(), this::writer).join(arrived)
                         : arrived);
         files = Math.max(1, fresh.files().size());
-        try {
-            Replacement built = next.of(schema, parts, fresh);
+        return new Contents.Parts(schema, parts, fresh);
+    }
+
+    /** Sees the upload to its end. Columns that are added meanwhile change every row and entry, so the file is then built again. So is a merge that is overtaken. */
+    Outcome commit(Contents contents) {
+        List<PointerStore.Condition> pins = contents instanceof Contents.Version version
+                ? List.of(version.source().claim().guard())
+                : List.of();
+        while (true) {
+            BuiltFile built = next.of(contents);
             filesDone = files;
-            return built.skipping(skipped);
-        } catch (AlmanacException e) {
-            throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
-        }
-    }
-
-    /** In place of a file that was not sent, since it has the digest of the table's last one. */
-    Replacement repeat(String fileDigest, Encoding encoding) {
-        Table table = checkedTable();
-        return repeat(new LastFiles(node).prove(upload, table, fileDigest, encoding), table);
-    }
-
-    Replacement repeat(LastFiles.Known proven, Table table) {
-        known = proven;
-
-        return next.sameAs(table).skipping(known.skipped());
-    }
-
-    /** In place of a file, another version's rows. */
-    Replacement borrow(Table source, List<String> moreColumns) {
-        return next.borrow(source, moreColumns);
-    }
-
-    /** In place of a file, no rows. */
-    Replacement empty() {
-        return next.empty();
-    }
-
-    Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
-        return switch (upload.plan()) {
-            case UploadPlan.Replace _, UploadPlan.Merge _, UploadPlan.Restore _ -> rebaseAndEnd(replacement, pins);
-            case UploadPlan.AsEdits _ -> {
-                try (Charge charge = workshop.budget().open(upload.table().tenant())) {
-                    yield commitAsEdits(replacement, charge);
-                }
+            try {
+                return switch (upload.plan()) {
+                    case UploadPlan.Replace _, UploadPlan.Merge _, UploadPlan.Restore _ ->
+                        end(built, rebased(built), pins);
+                    case UploadPlan.AsEdits _ -> commitAsEdits(built.replacement());
+                };
+            } catch (OutdatedException _) {
+                // The next file fits the table.
+            } catch (SupersededException _) {
+                // A busy feed would supersede more of its keys during each build.
+                pause.begin();
             }
-        };
+        }
     }
 
     /** Ends this attempt. */
@@ -209,44 +191,35 @@ final class UploadWorkflow {
         objects.close();
     }
 
-    /** Columns that are added meanwhile change every row and entry, so the file and the rounds are then made anew. So is a merge that is overtaken. */
-    private Outcome rebaseAndEnd(Replacement built, List<PointerStore.Condition> pins) {
-        for (Replacement file = built; ; file = next.again().skipping(built.skipped())) {
-            try {
-                return rebaseAndEndAsItIs(file, pins);
-            } catch (TooNarrowException _) {
-                // The next file has those columns.
-            } catch (SupersededException _) {
-                // A busy feed would supersede more of its keys during each build.
-                pause.begin();
-            }
-        }
-    }
-
-    /** As {@link #checkedTable}, for work on the file that was built. */
-    private Table fittingTable() {
+    /** As {@link #checkedTable}, for work that was done on an earlier table. */
+    private Table tableAfter(Table earlier) {
         Table table = checkedTable();
-        if (next.isTooNarrowFor(table)) {
-            throw new TooNarrowException();
+        if (table.widenedAt() > earlier.widenedAt()) {
+            throw new OutdatedException();
         }
         return table;
     }
 
-    private Outcome rebaseAndEndAsItIs(Replacement built, List<PointerStore.Condition> pins) {
-        Prepared work = staged(built);
+    private Prepared rebased(BuiltFile built) {
+        Prepared work = staged(built.replacement(), built.builtOn());
         if (upload.plan() instanceof UploadPlan.Replace) {
-            work = withHeadStart(work);
+            work = withHeadStart(work, built.sent());
         }
         // A merge's dry run has read the rows of just one file.
-        work = built.merged() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work);
+        work = built.merge() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work);
         checkKept(work.table(), work.replacement(), work.rebased());
-        return upload.plan().commits() ? commit(work, pins) : report(work);
+        return work;
+    }
+
+    private Outcome end(BuiltFile built, Prepared work, List<PointerStore.Condition> pins) {
+        return upload.plan().commits()
+                ? swap(work, pins, built.known())
+                : close(compared(built.toCompare(work.table()), work).end(Upload.State.ABORTED, work, digest));
     }
 
     /** Before its first round. */
-    private Prepared staged(Replacement built) {
-        Table builtOn = next.builtOn();
-        upload.checks().check(fittingTable(), built);
+    private Prepared staged(Replacement built, Table builtOn) {
+        upload.checks().check(tableAfter(builtOn), built);
         upload.checks().checkGuards(builtOn, built);
         Prepared work = new Prepared(builtOn, built, arrivals.headStart.nothing(builtOn));
         if (upload.plan().commits()) {
@@ -279,7 +252,7 @@ final class UploadWorkflow {
     }
 
     /** With the merges up to the table that it was built on in its file, and within {@code max_removed_percent}. */
-    private Prepared withMerges(Prepared built, AtBase atBase) {
+    private Prepared withMerges(Prepared built, BuiltFile.Sent sent, AtBase atBase) {
         Replacement file = catchUp.withMerges(built, atBase, this::isDamaged, saved -> {
             if (upload.plan().stages()) {
                 staging.add(List.of(saved));
@@ -287,7 +260,7 @@ final class UploadWorkflow {
         });
         MetMerges met = file.overlaid().merges();
         FileChanges counted = new Removals(
-                        node, workshop.local(), upload, built.table(), next::unsentAmong, met.leftOut())
+                        node, workshop.local(), upload, built.table(), sent.unsentAmong(), met.leftOut())
                 .checked(built.replacement())
                 .compared();
         return new Prepared(
@@ -299,13 +272,13 @@ final class UploadWorkflow {
     }
 
     /** With the merges so far in its file, which may then turn out to be the table's. */
-    private Prepared withHeadStart(Prepared built) {
+    private Prepared withHeadStart(Prepared built, BuiltFile.Sent sent) {
         AtBase atBase = new AtBase(
                 upload.mergeTerms(),
                 () -> upload.base() == 0 ? null : Origin.tableAtBase(node, upload, built.table()),
-                next::unrepeatedAmong);
-        Prepared work = withMerges(built, atBase);
-        Table table = fittingTable();
+                sent.unrepeatedAmong());
+        Prepared work = withMerges(built, sent, atBase);
+        Table table = tableAfter(built.table());
         upload.checks().check(table, work.replacement());
         Replacement file = catchUp.fileAt(table, work);
         if (upload.plan().commits()
@@ -327,30 +300,27 @@ final class UploadWorkflow {
 
     /** Up to the table as it is now. */
     private Prepared advance(Prepared soFar) {
-        Prepared work = soFar;
-        Table table = fittingTable();
-        for (; work.isOutdatedBy(table); table = fittingTable()) {
-            work = staged(next.again().skipping(soFar.replacement().skipped()));
+        Table table = tableAfter(soFar.table());
+        if (soFar.isOutdatedBy(table)) {
+            throw new OutdatedException();
         }
-        upload.checks().check(table, work.replacement());
-        work = catchUp.to(table, work);
+        upload.checks().check(table, soFar.replacement());
+        Prepared work = catchUp.to(table, soFar);
         upload.checks().checkGuards(table, work.replacement());
         return work;
     }
 
-    /** Ends a dry run. */
-    private Outcome report(Prepared work) {
-        Table before = next.toCompare(work.table());
+    /** The result of a dry run. */
+    private UploadResult compared(Table before, Prepared work) {
         List<Run> edits = work.rebased().editsOver(work.table(), work.replacement());
         Preview preview = node.damage()
                 .explaining(
                         upload.table(),
                         () -> Comparison.of(node, workshop.local(), before, work.replacement(), edits, null));
-        UploadResult result = UploadResult.of(upload, work.table().version(), work, preview, new History(node));
-        return close(result.end(Upload.State.ABORTED, work, digest));
+        return UploadResult.of(upload, work.table().version(), work, preview, new History(node));
     }
 
-    private Outcome commit(Prepared soFar, List<PointerStore.Condition> pins) {
+    private Outcome swap(Prepared soFar, List<PointerStore.Condition> pins, LastFiles.@Nullable Known known) {
         Prepared work = soFar;
         for (long lastMillis = Long.MAX_VALUE; ; ) {
             stage(work);
@@ -362,7 +332,7 @@ final class UploadWorkflow {
             long tookMillis = node.nowMillis() - startMillis;
             // Once the rounds no longer get shorter, another would leave the committer no less.
             if (tookMillis <= QUICK_ROUND_MILLIS || tookMillis > lastMillis / 2) {
-                Outcome outcome = send(work, pins);
+                Outcome outcome = send(work, pins, known);
                 if (!(outcome instanceof Outcome.Behind)) {
                     return outcome;
                 }
@@ -372,7 +342,7 @@ final class UploadWorkflow {
         }
     }
 
-    private Outcome send(Prepared work, List<PointerStore.Condition> pins) {
+    private Outcome send(Prepared work, List<PointerStore.Condition> pins, LastFiles.@Nullable Known known) {
         List<PointerStore.Condition> guards = Stream.of(Stream.of(guard), pins.stream(), objects.guards())
                 .flatMap(each -> each)
                 .toList();
@@ -387,7 +357,6 @@ final class UploadWorkflow {
                                 work.rebased(),
                                 digest));
         if (known != null
-                && !next.isWidened()
                 && outcome instanceof Outcome.Ended ended
                 && ended.upload() == upload.id()
                 && ended.result() != null
@@ -398,13 +367,15 @@ final class UploadWorkflow {
         return outcome;
     }
 
-    private Outcome commitAsEdits(Replacement file, Charge charge) {
-        ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file, charge);
-        if (upload.plan().commits()) {
-            return workshop.writes()
-                    .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
+    private Outcome commitAsEdits(Replacement file) {
+        try (Charge charge = workshop.budget().open(upload.table().tenant())) {
+            ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file, charge);
+            if (upload.plan().commits()) {
+                return workshop.writes()
+                        .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
+            }
+            return close(export.tryOn(node, upload, checkedTable(), objects::writer, digest));
         }
-        return close(export.tryOn(node, upload, checkedTable(), objects::writer, digest));
     }
 
     /** Ends the upload because of a problem, unless it has ended otherwise. */

@@ -30,7 +30,6 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
-import almanac.engine.rebase.Replacement;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
@@ -90,7 +89,7 @@ public final class Uploads {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             end = attempt(draft, small, workflow -> {
                 try {
-                    return buildAndCommit(workflow, intake, releaseBody);
+                    return receiveAndCommit(workflow, intake, releaseBody);
                 } catch (AlmanacException e) {
                     if (e.code().isRefusal()) {
                         identify(e.problem(), caller, workflow, intake, counted);
@@ -125,7 +124,8 @@ public final class Uploads {
             workflow.setDigest(digest);
             workflow.upload().checks().checkOpening(node.table(table), history);
             log.checkRoom(table);
-            return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());
+            return workflow.commit(
+                    new LastFiles(node).prove(workflow.upload(), workflow.checkedTable(), digest, encoding));
         });
         if (end.upload() != draft.id() && end.digest() == null && isOfOneFile(end)) {
             // Only its bytes tell whether this is the file that was refused.
@@ -313,7 +313,7 @@ public final class Uploads {
             workflow.upload().checks().checkOpening(current, history);
             if (restore.undo() != 0 && restore.version() == 0) {
                 // The upload made the table, so only the edits since are left.
-                return workflow.stageAndCommit(workflow.empty(), List.of());
+                return workflow.commit(new Contents.Nothing());
             }
             return bringBack(workflow, restore.version(), List.of());
         };
@@ -324,13 +324,11 @@ public final class Uploads {
         TableName table = workflow.upload().table();
         try (History.Pinned source = history.pin(table, version)) {
             history.checkFile(table, version);
-            Replacement borrowed =
-                    history.explaining(table, version, () -> workflow.borrow(source.table(), moreColumns));
-            return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
+            return workflow.commit(new Contents.Version(source, moreColumns));
         }
     }
 
-    private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
+    private Outcome receiveAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();
         upload.checks().checkOpening(node.table(upload.table()), history);
         log.checkRoom(upload.table());
@@ -342,8 +340,7 @@ public final class Uploads {
         if (upload.plan() instanceof UploadPlan.AsEdits) {
             releaseBody.run();
         }
-        Replacement built = workflow.build(schema, List.of(file));
-        return workflow.stageAndCommit(built, List.of());
+        return workflow.commit(workflow.gather(schema, List.of(file)));
     }
 
     /** Opens the upload and sees it to its end. Under a key that has an outcome, that is the end of an earlier upload. */
