@@ -99,8 +99,7 @@ The builders were mostly idle, and both had taken new connections, so the polls 
 
 ## A 429 after an open attempt
 
-[A tester](testing-of-0.4.0-edits.md) found 24 of 33,174 refused edits saved, with small heaps and a frozen store node. The admission refuses only what it has not begun. The likely cause is read from the code, and was not reproduced:
-`Writes` passes a write on after a 503 from one committer, whose swap may still land. If the next committer's budget has no room, its 429 goes to the client. That should be told as 503.
+A tester found 24 of 33,174 refused edits saved. The admission refuses only what it has not begun, but [five other places did not](bugs/refused-edit-was-saved.md).
 
 ## What stayed apart
 

@@ -139,6 +139,13 @@ final class OverloadBenchmark extends Benchmark {
     @Nullable
     String pinnedCores;
 
+    @Option(
+            names = "--freeze",
+            paramLabel = "NODE",
+            description = "Stop this node, such as commit-2, for the middle third of each surge.")
+    @Nullable
+    String frozen;
+
     private final List<ImpatientClient> flood = new ArrayList<>();
 
     OverloadBenchmark() {
@@ -181,6 +188,9 @@ final class OverloadBenchmark extends Benchmark {
         double worst = Double.MAX_VALUE;
         for (double factor : factors) {
             Usage.Cpu before = run.usage.cpu();
+            if (frozen != null) {
+                freezeSoon(run, run.cluster.node(frozen));
+            }
             Phase surge = atRate(run, quiet, factor * peak, durationSeconds);
             Usage.Cpu cpu = run.usage.cpu().since(before);
             Phase settling = atRate(run, quiet, CALM * peak, SETTLE_SECONDS);
@@ -200,10 +210,7 @@ final class OverloadBenchmark extends Benchmark {
     private void pin(Run run) throws IOException, InterruptedException {
         for (NodeConfig node :
                 pinnedCores == null ? List.<NodeConfig>of() : run.cluster.with(edits ? Role.COMMIT : Role.SERVE)) {
-            long process = run.usage
-                    .processId(node)
-                    .orElseThrow(() -> new BenchException(node.id() + " is not on this machine"));
-            Process taskset = new ProcessBuilder("taskset", "-apc", pinnedCores, Long.toString(process))
+            Process taskset = new ProcessBuilder("taskset", "-apc", pinnedCores, processOf(run, node))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
@@ -211,6 +218,19 @@ final class OverloadBenchmark extends Benchmark {
                 throw new BenchException("taskset could not pin " + node.id());
             }
         }
+    }
+
+    /** Writes that are passed on meanwhile may still be saved, and so must not be told that they are refused. */
+    private void freezeSoon(Run run, NodeConfig node) throws IOException {
+        String script = "sleep $1; kill -STOP $0; sleep $1; kill -CONT $0";
+        new ProcessBuilder("sh", "-c", script, processOf(run, node), Integer.toString(Math.ceilDiv(durationSeconds, 3)))
+                .start();
+    }
+
+    private static String processOf(Run run, NodeConfig node) throws IOException {
+        return Long.toString(run.usage
+                .processId(node)
+                .orElseThrow(() -> new BenchException(node.id() + " is not on this machine")));
     }
 
     /** Returns the goodput a second. */

@@ -24,16 +24,30 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Another tenant sends one committer more edits, and one serving node more lookups, than they can answer, while the workload goes on.
- * An edit that was refused must be absent, and its key free for another request. One that was saved must be there.
+ * Another committer freezes meanwhile. An edit that was refused must be absent, and its key free for another request. One that was saved must be there.
  */
 final class Surge {
     private static final String TENANT = "/v1/tenants/surge";
-    private static final String TABLE = TENANT + "/tables/flags";
+
+    /** So many that each committer is likely to have one. */
+    private static final List<String> TABLES = List.of("flags", "b", "c", "d");
+
     private static final int EDITORS = 2500;
-    private static final Duration LENGTH = Duration.ofSeconds(10);
+
+    /** One editor in so many sends many edits at a time, which use up the committers' memory. */
+    private static final int MANY_EVERY = 25;
+
+    private static final int MANY_EDITS = 500;
+    private static final int KEYS_PER_LOOKUP = 5000;
+
+    /** Before the freeze, and after it. */
+    private static final Duration LENGTH = Duration.ofSeconds(4);
+
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     /** Each round is answered 1, 0 and PONG, so a reply that is out of its place shows. */
@@ -45,8 +59,8 @@ final class Surge {
     private final Cluster cluster;
     private final Queue<String> broken = new ConcurrentLinkedQueue<>();
 
-    /** Each editor's last saved edit and its last refused one, by key, with whether it was saved. */
-    private final Map<String, Boolean> outcomes = new ConcurrentHashMap<>();
+    /** Whether each edit was told that it is saved or that it is refused, by table and key. */
+    private final Map<String, Map<String, Boolean>> outcomes = new ConcurrentHashMap<>();
 
     private final LongAdder refusedEdits = new LongAdder();
     private final LongAdder refusedLookups = new LongAdder();
@@ -62,71 +76,120 @@ final class Surge {
         Node serving = scene.oneOf("serve");
         try (Http http = new Http(cluster, cluster.adminToken())) {
             http.send(committer, Message.of("PUT", TENANT), TIMEOUT);
-            Reply made = http.send(committer, withBody("POST", TABLE + "/replace", "k,v\nfirst,1\n"), TIMEOUT);
-            String first = TABLE + "/rows/first?min_version=" + made.json().path("version");
-            if (made.status() != 200
-                    || http.send(serving, Message.of("GET", first), TIMEOUT).status() != 200) {
-                scene.missed(Kind.SURGE, "its table could not be made");
+            if (!TABLES.stream().allMatch(table -> make(http, committer, serving, table))) {
+                scene.missed(Kind.SURGE, "its tables could not be made");
                 return;
             }
             long start = scene.nowMicros();
             try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (int editor = 0; editor < EDITORS; editor++) {
                     String name = start + "-" + editor;
-                    clients.execute(() -> keepEditing(http, committer, name));
+                    String table = TABLES.get(editor % TABLES.size());
+                    clients.execute(
+                            editor % MANY_EVERY == 0
+                                    ? () -> keepSendingMany(http, committer, name, table)
+                                    : () -> keepEditing(http, committer, name, table));
                 }
                 clients.execute(() -> keepLookingUp(serving, clients));
-                Thread.sleep(LENGTH);
-                isOver = true;
+                try {
+                    Thread.sleep(LENGTH);
+                    freezeACommitter(committer, serving);
+                    Thread.sleep(LENGTH);
+                } finally {
+                    isOver = true;
+                }
             }
             scene.note(Kind.SURGE.label(), List.of(committer, serving), start);
             System.out.println("  refused " + refusedEdits + " edits and " + refusedLookups + " lookups");
-            checkOutcomes(http, committer);
-            http.send(committer, Message.destroying(TABLE), TIMEOUT);
+            for (String table : TABLES) {
+                checkOutcomes(http, committer, table);
+                http.send(committer, Message.destroying(pathOf(table)), TIMEOUT);
+            }
         }
         if (!broken.isEmpty()) {
             throw new BrokenClusterException("In a surge, " + broken.element());
         }
     }
 
-    private void keepEditing(Http http, Node node, String name) {
-        String[] last = {"", ""};
+    private static boolean make(Http http, Node committer, Node serving, String table) {
+        Reply made = http.send(committer, withBody("POST", pathOf(table) + "/replace", "k,v\nfirst,1\n"), TIMEOUT);
+        String first = pathOf(table) + "/rows/first?min_version=" + made.json().path("version");
+        return made.status() == 200
+                && http.send(serving, Message.of("GET", first), TIMEOUT).status() == 200;
+    }
+
+    /** Its writes are then passed on to the other committers, which have the least room while the first may yet save them. */
+    private void freezeACommitter(Node flooded, Node serving) throws IOException, InterruptedException {
+        List<Node> others = cluster.withRole("commit").stream()
+                .filter(node -> !node.equals(flooded) && !node.equals(serving))
+                .toList();
+        if (!others.isEmpty()) {
+            new Faults(scene).make(Kind.PAUSE, List.of(scene.pick(others)));
+        }
+    }
+
+    private void keepEditing(Http http, Node node, String name, String table) {
         for (int number = 0; !isOver; number++) {
             String key = name + "-" + number;
-            int status = http.send(node, put(key, key), TIMEOUT).status();
-            if (status == 200 || status == 429) {
-                int kind = status == 200 ? 0 : 1;
-                refusedEdits.add(kind);
-                outcomes.remove(last[kind]);
-                outcomes.put(key, status == 200);
-                last[kind] = key;
-            } else if (status != 0 && status != 503) {
-                broken.add("an edit got " + status);
+            note(table, key, http.send(node, put(table, key, key), TIMEOUT).status());
+        }
+    }
+
+    private void keepSendingMany(Http http, Node node, String name, String table) {
+        for (int number = 0; !isOver; number++) {
+            String prefix = name + "-" + number + "-";
+            List<String> keys =
+                    IntStream.range(0, MANY_EDITS).mapToObj(index -> prefix + index).toList();
+            Object edits = keys.stream()
+                    .map(key -> Map.of(
+                            "tenant", "surge", "table", table, "op", "put", "key", key, "idempotency_key", key,
+                            "row", Map.of("v", "1")))
+                    .toList();
+            Reply reply = http.send(
+                    node,
+                    withBody("POST", "/v1/edits", Json.MAPPER.writeValueAsString(Map.of("edits", edits))),
+                    TIMEOUT);
+            for (int index = 0; index < keys.size(); index++) {
+                JsonNode result = reply.json().path("results").path(index);
+                note(table, keys.get(index), result.path("status").asInt(reply.status()));
             }
         }
     }
 
-    private void checkOutcomes(Http http, Node node) {
-        String refused = outcomes.entrySet().stream()
+    private void note(String table, String key, int status) {
+        if (status == 200 || status == 429) {
+            refusedEdits.add(status == 429 ? 1 : 0);
+            outcomes.computeIfAbsent(table, _ -> new ConcurrentHashMap<>()).put(key, status == 200);
+        } else if (status != 0 && status != 503) {
+            broken.add("an edit got " + status);
+        }
+    }
+
+    private void checkOutcomes(Http http, Node node, String table) {
+        Map<String, Boolean> told = outcomes.getOrDefault(table, Map.of());
+        String refused = told.entrySet().stream()
                 .filter(outcome -> !outcome.getValue())
                 .map(Map.Entry::getKey)
                 .findAny()
                 .orElse("unused-" + scene.nowMicros());
-        Reply other = http.send(node, put("other", refused), TIMEOUT);
+        Reply other = http.send(node, put(table, "other", refused), TIMEOUT);
         if (other.status() == 422) {
             broken.add("a refusal bound the key " + refused);
         }
         if (other.status() != 200) {
             return;
         }
-        List<String> keys = List.copyOf(outcomes.keySet());
-        Object lookup = Map.of("keys", keys, "min_version", other.json().path("version"));
-        Reply found =
-                http.send(node, withBody("POST", TABLE + "/lookup", Json.MAPPER.writeValueAsString(lookup)), TIMEOUT);
-        for (int index = 0; found.status() == 200 && index < keys.size(); index++) {
-            boolean isThere = !found.json().path("rows").path(index).isNull();
-            if (!Boolean.valueOf(isThere).equals(outcomes.get(keys.get(index)))) {
-                broken.add("the edit " + keys.get(index) + (isThere ? " was refused, and saved" : " was lost"));
+        List<String> all = List.copyOf(told.keySet());
+        for (int from = 0; from < all.size(); from += KEYS_PER_LOOKUP) {
+            List<String> keys = all.subList(from, Math.min(all.size(), from + KEYS_PER_LOOKUP));
+            Object lookup = Map.of("keys", keys, "min_version", other.json().path("version"));
+            Reply found = http.send(
+                    node, withBody("POST", pathOf(table) + "/lookup", Json.MAPPER.writeValueAsString(lookup)), TIMEOUT);
+            for (int index = 0; found.status() == 200 && index < keys.size(); index++) {
+                boolean isThere = !found.json().path("rows").path(index).isNull();
+                if (!Boolean.valueOf(isThere).equals(told.get(keys.get(index)))) {
+                    broken.add("the edit " + keys.get(index) + (isThere ? " was refused, and saved" : " was lost"));
+                }
             }
         }
     }
@@ -171,8 +234,12 @@ final class Surge {
         }
     }
 
-    private static Message put(String key, String idempotencyKey) {
-        return withBody("PUT", TABLE + "/rows/" + key, "{\"v\":\"1\"}").with("Idempotency-Key", idempotencyKey);
+    private static String pathOf(String table) {
+        return TENANT + "/tables/" + table;
+    }
+
+    private static Message put(String table, String key, String idempotencyKey) {
+        return withBody("PUT", pathOf(table) + "/rows/" + key, "{\"v\":\"1\"}").with("Idempotency-Key", idempotencyKey);
     }
 
     private static Message withBody(String method, String path, String body) {

@@ -19,7 +19,7 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * All attempts under one idempotency key, reduced to their outcome.
  *
- * @param startMicros when its first attempt was sent
+ * @param startMicros when its first attempt was sent, but for those that got 429 and so wrote nothing. An upload's may have fixed its base
  * @param endMicros when its outcome was first heard
  * @param result the reply of a success, or the error of a refusal
  * @param openedBase the base that its opening was answered with, or -1
@@ -96,6 +96,11 @@ record Write(
         Call first =
                 calls.stream().min(Comparator.comparingLong(Call::startMicros)).orElseThrow();
         String name = name(first);
+        long startMicros = calls.stream()
+                .filter(call -> call.status() != 429 || call.request() instanceof Request.Upload)
+                .mapToLong(Call::startMicros)
+                .min()
+                .orElse(first.startMicros());
         long goAheadMicros = first.reply().path("go_ahead_micros").asLong(Long.MAX_VALUE);
         Call opened = null;
         Write write = null;
@@ -119,7 +124,7 @@ record Write(
                 Write told = new Write(
                         name,
                         first.request(),
-                        first.startMicros(),
+                        startMicros,
                         call.endMicros(),
                         openedBase,
                         openedMicros,

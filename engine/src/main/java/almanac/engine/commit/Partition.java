@@ -9,7 +9,6 @@ import almanac.engine.core.Limits;
 import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
-import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Remembered;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +104,15 @@ final class Partition {
         requireFollowing();
         long writeBytes = write.bytes();
         long bytes = COPIES * writeBytes;
-        Waiting waiting = new Waiting(
-                write, node.nowMillis(), writeBytes, bytes + messageBytes, Lane.PROMPT, new CompletableFuture<>());
+        Waiting waiting = new Waiting(write, node.nowMillis(), writeBytes, bytes + messageBytes);
         Charge charge = shared.budget().openBeside(waiting.tenant(), messageBytes);
-        CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
+        CompletableFuture<Outcome> outcome = waiting.outcome().handle((decided, failure) -> {
+            charge.close();
+            if (failure != null) {
+                throw new CompletionException(waiting.told(failure));
+            }
+            return decided;
+        });
         try {
             if (!joinsEarlier(waiting, charge)) {
                 admit(waiting, charge, bytes);

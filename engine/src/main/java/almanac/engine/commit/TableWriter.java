@@ -337,7 +337,7 @@ final class TableWriter {
                         node.catalog().get(Recovered.FAMILY, ""),
                         before -> draftOn(before, waiting.lane()),
                         this::operationsOn));
-        if (!isPatient(waiting) || !swap(draft, false)) {
+        if (!isPatient(waiting) || !swap(draft, List.of(), false)) {
             throw tooSlow();
         }
         return true;
@@ -358,12 +358,12 @@ final class TableWriter {
                     Charge charge = chargeFor(open)) {
                 if (draft.mustJump()) {
                     draft.jump();
-                    swap(draft, false);
+                    swap(draft, List.of(), false);
                     continue;
                 }
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().mayFollow() && outcomes.size() == open.size();
-                if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), mayBeFollowed)) {
+                if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), open, mayBeFollowed)) {
                     answer(open, outcomes);
                 }
             }
@@ -391,7 +391,7 @@ final class TableWriter {
                             merged(draft, open.getFirst()),
                             ahead.swap(),
                             failures == failuresBefore && outcomes.size() == open.size());
-                    land(flight);
+                    land(flight, open);
                 }
                 if (node.await(flight.generation()) != 0) {
                     answer(open, outcomes);
@@ -465,16 +465,16 @@ final class TableWriter {
         return draft;
     }
 
-    private boolean swapWithinQuotas(Committed before, Draft draft, boolean mayBeFollowed) {
+    private boolean swapWithinQuotas(Committed before, Draft draft, List<Waiting> writes, boolean mayBeFollowed) {
         Map<Growth, Long> growth = Growth.of(draft.generation() != 0, before.table(), draft.table());
         try (Allowances.Spending _ = shared.allowances().spend(name, draft.generation(), growth, draft.transaction())) {
-            return swap(draft, mayBeFollowed);
+            return swap(draft, writes, mayBeFollowed);
         }
     }
 
     /** Returns whether the draft is known to be committed. */
-    private boolean swap(Draft draft, boolean mayBeFollowed) {
-        switch (land(launch(draft, null, mayBeFollowed))) {
+    private boolean swap(Draft draft, List<Waiting> writes, boolean mayBeFollowed) {
+        switch (land(launch(draft, null, mayBeFollowed), writes)) {
             case SwapResult.Applied(long revision) -> {
                 settingsRevision = draft.transaction().changes(Placement.FAMILY) ? revision : settingsRevision;
                 return true;
@@ -504,7 +504,7 @@ final class TableWriter {
         return flight;
     }
 
-    private SwapResult land(Flight flight) {
+    private SwapResult land(Flight flight, List<Waiting> writes) {
         long generation = 0;
         try {
             SwapResult result = node.await(flight.swap().result);
@@ -516,6 +516,8 @@ final class TableWriter {
                             pointer(revision, flight.next().pointer().get()),
                             flight.next().table());
                 }
+            } else if (result instanceof SwapResult.Unknown) {
+                writes.forEach(waiting -> waiting.mayBeSaved().set(true));
             }
             return result;
         } finally {

@@ -1,5 +1,7 @@
 package almanac.engine.commit;
 
+import almanac.engine.admit.OpenAttempt;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Limits;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Relief;
@@ -10,15 +12,21 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write in a table's queue, with about the memory that it holds, and all that this node has charged for it.
  *
  * @param lane in which it is read for and saved
+ * @param mayBeSaved whether a swap that had it got no answer
  */
 record Waiting(
-        Write write, long sinceMillis, long bytes, long chargedBytes, Lane lane, CompletableFuture<Outcome> outcome) {
+        Write write, long sinceMillis, long bytes, long chargedBytes, Lane lane, CompletableFuture<Outcome> outcome, AtomicBoolean mayBeSaved) {
+    Waiting(Write write, long sinceMillis, long bytes, long chargedBytes) {
+        this(write, sinceMillis, bytes, chargedBytes, Lane.PROMPT, new CompletableFuture<>(), new AtomicBoolean());
+    }
+
     /**
      * The first write, and those that go with it. Edits and settlements pass each other for that. While an upload's parts are saved they
      * come in turn, and a commit for each run of either would soon fall behind.
@@ -125,11 +133,17 @@ record Waiting(
     }
 
     Waiting since(long nowMillis) {
-        return new Waiting(write, nowMillis, bytes, chargedBytes, lane, outcome);
+        return new Waiting(write, nowMillis, bytes, chargedBytes, lane, outcome, mayBeSaved);
     }
 
     Waiting inBulk(long nowMillis) {
-        return new Waiting(write, nowMillis, bytes, chargedBytes, Lane.BULK, outcome);
+        return new Waiting(write, nowMillis, bytes, chargedBytes, Lane.BULK, outcome, mayBeSaved);
+    }
+
+    /** What its sender is told of a failure. */
+    Throwable told(Throwable failure) {
+        Throwable cause = AlmanacException.unwrap(failure);
+        return mayBeSaved.get() && cause instanceof AlmanacException e ? OpenAttempt.before(e) : cause;
     }
 
     /** Prompt edits go together, as do settlements. Anything else goes alone. */

@@ -3,7 +3,10 @@ package almanac.engine.core;
 import java.util.Locale;
 import java.util.Map;
 
-/** Why a request failed, with its HTTP status. A 4xx other than 408 and 429 is a refusal: nothing was written. */
+/**
+ * Why a request failed, with its HTTP status. A 4xx other than 408 and 429 is a refusal: nothing was written. After a 429 this request
+ * wrote nothing, but another under its idempotency key may have.
+ */
 public enum ErrorCode {
     INVALID_REQUEST(400, "The request is malformed, or an option has a bad value."),
     UNKNOWN_OPTION(400, "The route takes no such option, field or header."),
@@ -42,7 +45,7 @@ public enum ErrorCode {
     TOO_LARGE(413, "The request passes a limit, or the node's memory could never hold it."),
     IDEMPOTENCY_KEY_REUSED(422, "That idempotency key came with another request before."),
     CONFIRMATION_REQUIRED(428, "Dropping a table or deleting a tenant takes its name in `Almanac-Confirm`."),
-    TOO_MANY_REQUESTS(429, "The tenant is over its rate, or over its share of the node."),
+    TOO_MANY_REQUESTS(429, "The tenant is over its rate, or over its share of the node. This attempt wrote nothing."),
     INTERNAL(500, "This is a bug. The node's log has the details."),
     TABLE_DAMAGED(500, "The store has lost every replica of a file that the table needs."),
     UNAVAILABLE(503, "A node or service that the request needs did not answer."),

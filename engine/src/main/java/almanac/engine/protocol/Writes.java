@@ -2,6 +2,7 @@ package almanac.engine.protocol;
 
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.Deadlines;
+import almanac.engine.admit.OpenAttempt;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.HeavyCalls;
 import almanac.engine.core.AlmanacException;
@@ -22,7 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
+/**
+ * Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. The first may still save it,
+ * so what the next one fails with follows an {@link OpenAttempt}.
+ */
 public final class Writes {
     public static final long DEADLINE_MILLIS = 10_000;
 
@@ -97,15 +101,14 @@ public final class Writes {
         if (isHeavy(write)
                 || held.bytes() > Limits.LIGHT_BYTES
                 || !node.members().isLive(committer)) {
-            return node.scheduler().spawn(() -> decide(write, deadline, clientDeadline, new HashSet<>(), held));
+            return node.scheduler().spawn(() -> decide(write, deadline, clientDeadline, null, held));
         }
         return node.members()
                 .callLive(committer, inTime(write, clientDeadline), DEADLINE_MILLIS)
                 .thenApply(outcome -> new Decided(committer, outcome))
                 .exceptionallyCompose(failure -> mayPassOn(AlmanacException.unwrap(failure), deadline)
                         ? node.scheduler()
-                                .spawn(() ->
-                                        decide(write, deadline, clientDeadline, new HashSet<>(Set.of(committer)), held))
+                                .spawn(() -> decide(write, deadline, clientDeadline, Set.of(committer), held))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -120,7 +123,7 @@ public final class Writes {
                     node.members().ranked(Role.COMMIT, write.table().toString()).getFirst();
             long bytes = write.bytes();
             if (bytes > Limits.LIGHT_BYTES || !node.members().isLive(committer)) {
-                outcomes.add(sendAlone(write, deadline, clientDeadline, Set.of()));
+                outcomes.add(sendAlone(write, deadline, clientDeadline, null));
                 continue;
             }
             Message message = open.get(committer);
@@ -174,9 +177,9 @@ public final class Writes {
         }
     }
 
-    private CompletableFuture<Outcome> sendAlone(Write write, long deadline, long clientDeadline, Set<String> failed) {
+    private CompletableFuture<Outcome> sendAlone(Write write, long deadline, long clientDeadline, @Nullable Set<String> failed) {
         return node.scheduler()
-                .spawn(() -> decide(write, deadline, clientDeadline, new HashSet<>(failed), null)
+                .spawn(() -> decide(write, deadline, clientDeadline, failed, null)
                         .outcome());
     }
 
@@ -190,7 +193,7 @@ public final class Writes {
 
     private Decided decide(TableName table, Operation operation, @Nullable Charge held, long clientDeadline) {
         Write write = new Write(table, revision(), operation);
-        return decide(write, deadlineBefore(clientDeadline), clientDeadline, new HashSet<>(), held);
+        return decide(write, deadlineBefore(clientDeadline), clientDeadline, null, held);
     }
 
     private long deadlineBefore(long clientDeadline) {
@@ -204,33 +207,46 @@ public final class Writes {
         return write.within(clientDeadline - nowMillis);
     }
 
-    private Decided decide(Write asked, long deadline, long clientDeadline, Set<String> failed, @Nullable Charge held) {
-        boolean heavy = isHeavy(asked);
-        while (true) {
-            String committer = choose(asked.table(), failed);
-            Write write = inTime(asked, clientDeadline);
-            Supplier<@Nullable Outcome> call = () -> heavy
-                    ? HeavyCalls.callOrPassOn(node.members(), committer, write, millisFor(write.bytes()))
-                    : callOrPassOn(committer, write, deadline);
-            Retry.Reply earlier = heavy && write.operation() instanceof Operation.EditRows rows
-                    ? callOrPassOn(committer, new Retry(write.table(), rows.request()), deadline)
-                    : new Retry.Reply(null);
-            Outcome outcome = earlier == null ? null : earlier.outcome();
-            if (earlier != null && outcome == null) {
-                outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
-            }
-            if (outcome != null) {
-                return new Decided(committer, outcome);
-            }
-            if (heavy && node.nowMillis() > deadline) {
-                throw ErrorCode.UNAVAILABLE.because(
-                        "No committer confirmed the write in time. Retry it with the same Idempotency-Key.");
-            }
-            failed.add(committer);
-            if (awaitEndOfOutage(deadline)) {
-                failed.clear();
-            }
+    /** @param failed the committers to pass over, or null if the write has not been sent yet */
+    private Decided decide(
+            Write asked, long deadline, long clientDeadline, @Nullable Set<String> failed, @Nullable Charge held) {
+        Set<String> passed = failed == null ? new HashSet<>() : new HashSet<>(failed);
+        Supplier<@Nullable Decided> attempt = () -> attempt(asked, deadline, clientDeadline, passed, held);
+        Decided decided = failed == null ? attempt.get() : null;
+        while (decided == null) {
+            decided = OpenAttempt.then(attempt);
         }
+        return decided;
+    }
+
+    /** Null if the next committer may be asked. */
+    private @Nullable Decided attempt(
+            Write asked, long deadline, long clientDeadline, Set<String> failed, @Nullable Charge held) {
+        boolean heavy = isHeavy(asked);
+        String committer = choose(asked.table(), failed);
+        Write write = inTime(asked, clientDeadline);
+        Supplier<@Nullable Outcome> call = () -> heavy
+                ? HeavyCalls.callOrPassOn(node.members(), committer, write, millisFor(write.bytes()))
+                : callOrPassOn(committer, write, deadline);
+        Retry.Reply earlier = heavy && write.operation() instanceof Operation.EditRows rows
+                ? callOrPassOn(committer, new Retry(write.table(), rows.request()), deadline)
+                : new Retry.Reply(null);
+        Outcome outcome = earlier == null ? null : earlier.outcome();
+        if (earlier != null && outcome == null) {
+            outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
+        }
+        if (outcome != null) {
+            return new Decided(committer, outcome);
+        }
+        if (heavy && node.nowMillis() > deadline) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "No committer confirmed the write in time. Retry it with the same Idempotency-Key.");
+        }
+        failed.add(committer);
+        if (awaitEndOfOutage(deadline)) {
+            failed.clear();
+        }
+        return null;
     }
 
     /**

@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.OpenAttempt;
 import almanac.engine.admit.Precedence;
 import almanac.engine.build.Arrivals;
 import almanac.engine.catalog.Ids;
@@ -286,7 +288,7 @@ public final class PartUploads {
             Outcome.Ended end = log.record(table, id).value() == null
                     ? log.end(table, id)
                     : log.inSlot(table, () -> repeat(openRecord(table, id), caller, digest, encoding));
-            outcome = keyed.once(table, request, _ -> end.withoutReport());
+            outcome = remember(table, request, end);
         }
         Outcome.Ended end = lastWord((Outcome.Ended) outcome);
         if (end.result() != null && !digest.equals(end.digest())) {
@@ -329,10 +331,18 @@ public final class PartUploads {
         Request request = Request.of(caller, new Abort(id));
         Outcome outcome = earlierOrAdmit(table, request, id);
         if (outcome == null) {
-            Outcome end = log.abort(table, id).withoutReport();
-            outcome = keyed.once(table, request, _ -> end);
+            outcome = remember(table, request, log.abort(table, id));
         }
         return (Outcome.Ended) outcome;
+    }
+
+    /** Gives the request's key an end that the upload has already. */
+    private Outcome remember(TableName table, Request request, Outcome.Ended end) {
+        try {
+            return keyed.once(table, request, _ -> end.withoutReport());
+        } catch (AlmanacException e) {
+            throw Budget.isOverload(e) ? OpenAttempt.before(e) : e;
+        }
     }
 
     /** Returns the upload's end, if it has one already. */

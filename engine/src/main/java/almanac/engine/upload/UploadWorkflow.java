@@ -1,6 +1,7 @@
 package almanac.engine.upload;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.OpenAttempt;
 import almanac.engine.build.Arrivals;
 import almanac.engine.build.HeadStart;
 import almanac.engine.build.NextShards;
@@ -382,7 +383,9 @@ final class UploadWorkflow {
     Outcome fail(Problem problem) {
         Upload.State state =
                 problem.code().isRefusal() || upload.resumable() ? Upload.State.REFUSED : Upload.State.ABORTED;
-        return close(Outcome.Ended.without(upload, state, problem, digest).after(bytesRead));
+        Outcome.Ended end = Outcome.Ended.without(upload, state, problem, digest).after(bytesRead);
+        // The problem may be that its commit got no answer.
+        return problem.code().status() < 500 ? close(end) : OpenAttempt.then(() -> close(end));
     }
 
     private Outcome close(Outcome.Ended end) {

@@ -3,6 +3,7 @@ package almanac.server.http;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.admit.Deadlines;
+import almanac.engine.admit.OpenAttempt;
 import almanac.engine.cluster.Members;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
@@ -178,7 +179,8 @@ final class Relay {
         String length = reply.getHeader(HttpHeaders.CONTENT_LENGTH);
         long bytes = length == null ? FLOW_BYTES : Math.min(Long.parseLong(length), FLOW_BYTES);
         if (bytes > Exchange.REQUEST_BYTES && !exchange.charge().tryAdd(bytes)) {
-            done.completeExceptionally(exchange.capacity.budget().refusal());
+            AlmanacException noRoom = exchange.capacity.budget().refusal();
+            done.completeExceptionally(exchange.entry().route().isRead() ? noRoom : OpenAttempt.before(noRoom));
             return;
         }
         String contentType = requireNonNullElse(reply.getHeader(HttpHeaders.CONTENT_TYPE), Reply.JSON_TYPE);
