@@ -89,7 +89,13 @@ public final class FairQueue {
 
         @Override
         public void close() {
-            end(this);
+            end(this, /* wasDone= */ true);
+            tellTheDecided();
+        }
+
+        /** Closes it for work that was never done, and so says nothing of how fast work ends. */
+        public void abandon() {
+            end(this, /* wasDone= */ false);
             tellTheDecided();
         }
     }
@@ -102,6 +108,9 @@ public final class FairQueue {
 
         /** Among those that hold the same, the lowest goes first. */
         long rank;
+
+        /** When its work last began or ended, in {@linkplain StandingQueue#workedMillis working time}. */
+        long movedAtMillis;
 
         Line(String tenant) {
             this.tenant = tenant;
@@ -212,7 +221,7 @@ public final class FairQueue {
         hold(place.line, place.weight);
     }
 
-    private synchronized void end(Place place) {
+    private synchronized void end(Place place, boolean wasDone) {
         if (place.isClosed) {
             return;
         }
@@ -220,7 +229,9 @@ public final class FairQueue {
         long nowMillis = clock.millis();
         hold(place.line, -place.weight);
         forget(place);
-        limit.ended(place, inHand, nowMillis);
+        if (wasDone) {
+            limit.ended(place, inHand, nowMillis);
+        }
         overload.endIfCalm(nowMillis);
         overload.ended(nowMillis, requests, hasWaiting ? nowMillis - oldestFirst.getFirst().sinceMillis : 0);
         decide(nowMillis);
@@ -229,6 +240,7 @@ public final class FairQueue {
     private void hold(Line line, long more) {
         boolean waits = !line.waiting.isEmpty() && nextFirst.remove(line);
         line.held += more;
+        line.movedAtMillis = overload.workedMillis();
         inHand += more;
         if (waits) {
             line.rank = more > 0 ? ++lastNumber : line.rank;
@@ -243,7 +255,7 @@ public final class FairQueue {
         while (!byDeadline.isEmpty() && byDeadline.first().deadlineMillis <= nowMillis) {
             refuse(byDeadline.first(), missed);
         }
-        while (!oldestFirst.isEmpty() && nowMillis - oldestFirst.getFirst().sinceMillis > patienceMillis) {
+        while (!oldestFirst.isEmpty() && isHopeless(oldestFirst.getFirst(), nowMillis)) {
             refuse(oldestFirst.getFirst(), refusal);
         }
         while (!nextFirst.isEmpty()) {
@@ -266,6 +278,12 @@ public final class FairQueue {
         if (hasWaiting) {
             setAlarm(nowMillis);
         }
+    }
+
+    /** A pause holds up all tenants, and is waited out. One whose own work is stuck while others' ends hears of that sooner. */
+    private boolean isHopeless(Place place, long nowMillis) {
+        return nowMillis - place.sinceMillis > patienceMillis
+                || (place.line.held > 0 && overload.hasWorkedLongSince(place.line.movedAtMillis));
     }
 
     /** The work in hand may never end. */

@@ -30,6 +30,7 @@ final class StandingQueue {
     private final long graceMillis;
     private final Runnable onRefusal;
     private long endedAtMillis;
+    private long workedMillis;
     private long stoodMillis;
     private int requestsAtFirst;
     private boolean isOn;
@@ -56,6 +57,16 @@ final class StandingQueue {
         return isOn;
     }
 
+    /** A clock that runs only while work keeps ending. */
+    long workedMillis() {
+        return workedMillis;
+    }
+
+    /** Whether the whole grace has passed on that clock. */
+    boolean hasWorkedLongSince(long earlierWorkedMillis) {
+        return workedMillis - earlierWorkedMillis >= graceMillis;
+    }
+
     /** Call it before the others. */
     void endIfCalm(long nowMillis) {
         isOn &= nowMillis - refusedAtMillis < CALM_MILLIS;
@@ -70,6 +81,7 @@ final class StandingQueue {
     void ended(long nowMillis, int requests, long longestWaitMillis) {
         long gapMillis = Math.min(nowMillis - endedAtMillis, LONGEST_GAP_MILLIS);
         endedAtMillis = nowMillis;
+        workedMillis += gapMillis;
         if (isOn) {
             // What isn't used is kept for about one window's worth of answers.
             affordable = Math.min(affordable + refusalsPerAnswer, 256 * refusalsPerAnswer);

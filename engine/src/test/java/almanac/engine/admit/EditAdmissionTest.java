@@ -33,8 +33,8 @@ class EditAdmissionTest {
     private final FairQueue.Clock clock =
             new FairQueue.Clock(this::nowMillis, (millis, action) -> after(1000 * millis, action));
     private final StandingQueue overload = new StandingQueue(() -> {});
-    private final Consumer<Edit> committer =
-            inQueue(new Window(Work.EDIT.delayMillis, overload, () -> areLookupsRefused()), this::commit);
+    private final FairQueue queue = queueOf(new Window(Work.EDIT.delayMillis, overload, () -> areLookupsRefused()));
+    private final Consumer<Edit> committer = inQueue(queue, this::commit);
     private final List<Long> refusalMillis = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowMicros;
@@ -122,6 +122,59 @@ class EditAdmissionTest {
     }
 
     @Test
+    void backlogLongAfterAFloodEndsAsSoonAsIfAllOfItHadBegunAtOnce() {
+        after(1_000_000, this::flood);
+        after(5_000_000, () -> flooding = false);
+        for (int millis = 0; millis < 17_000; millis++) {
+            after(1000L * millis, () -> committer.accept(edit("quiet" + nowMillis() % 50)));
+        }
+        after(17_020_000, () -> {
+            flooded = 0;
+            flood();
+            after(FLOOD_IN_FLIGHT * MICROS_PER_EDIT + answerMicros + 1, events::clear);
+        });
+        run();
+        assertThat(flooded).isEqualTo(FLOOD_IN_FLIGHT);
+    }
+
+    @Test
+    void stormOfClientsThatHangUpAndNameNoDeadlineCostsNeitherGoodputNorTheQuiet() {
+        sendQuietEdits();
+        after(1_000_000, () -> IntStream.range(0, 20_000).forEach(_ -> keepHangingUp()));
+        after(5_000_000, () -> {
+            timely = 0;
+            quietMillis.clear();
+        });
+        run();
+
+        assertThat(timely).isGreaterThan(8500 * (SECONDS - 5));
+        assertThat(quietMillis).hasSizeGreaterThan(990 * (SECONDS - 5));
+        assertThat(percentile(quietMillis, 99)).isLessThan(100);
+    }
+
+    @Test
+    void tenantWhoseEditsAreStuckWhileOthersEndIsRefusedAfterTwoSeconds() {
+        Consumer<Edit> stuck = inQueue(queueOf((_, held, _) -> held == 0), edit -> {
+            if (!edit.tenant().equals("stuck")) {
+                commit(edit);
+            }
+        });
+        Edit held = edit("stuck");
+        held.outcome().whenComplete((_, _) -> refusalMillis.add(nowMillis()));
+        stuck.accept(edit("stuck"));
+        stuck.accept(held);
+        List<Edit> others = Stream.generate(() -> edit("quiet")).limit(100).toList();
+        IntStream.range(0, others.size()).forEach(at -> after(50_000L * at, () -> stuck.accept(others.get(at))));
+        run();
+
+        assertThat(refusalMillis).singleElement().matches(millis -> millis >= 2000 && millis <= 2100);
+        assertThat(held.outcome().exceptionNow())
+                .isInstanceOfSatisfying(
+                        AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_REQUESTS));
+        assertThat(others).allMatch(edit -> edit.outcome().resultNow());
+    }
+
+    @Test
     void quietTenantDoesNotSlowABusyOneOnAStoreWithJitter() {
         answerMicros = 60_000;
         jitter = 1;
@@ -183,7 +236,7 @@ class EditAdmissionTest {
     @Test
     void tenantWhoseEditsHaveWaitedForSecondsIsRefusedAndOthersAreNot() {
         List<Edit> begun = new ArrayList<>();
-        Consumer<Edit> stuck = inQueue((_, held, _) -> held == 0, begun::add);
+        Consumer<Edit> stuck = inQueue(queueOf((_, held, _) -> held == 0), begun::add);
         Edit held = edit("flood");
         stuck.accept(edit("flood"));
         stuck.accept(held);
@@ -199,7 +252,7 @@ class EditAdmissionTest {
     @Test
     void heldEditsThatAllFailAsTheyStartAreAllAnswered() {
         Edit first = edit("flood");
-        Consumer<Edit> failing = inQueue((_, held, _) -> held == 0, edit -> {
+        Consumer<Edit> failing = inQueue(queueOf((_, held, _) -> held == 0), edit -> {
             if (!edit.equals(first)) {
                 edit.outcome().completeExceptionally(ErrorCode.UNAVAILABLE.because("Try again."));
             }
@@ -235,6 +288,30 @@ class EditAdmissionTest {
             }
         });
         committer.accept(edit);
+    }
+
+    /** It sends again 100 ms after a refusal, and at once after an answer or half a second of silence. */
+    private void keepHangingUp() {
+        Edit edit = edit("flood");
+        edit.outcome().whenComplete((isAnswered, refusal) -> {
+            timely += refusal == null && isAnswered ? 1 : 0;
+            after(refusal == null ? 0 : 100_000, this::keepHangingUp);
+        });
+        after(500_000, () -> edit.outcome().complete(false));
+        queue.enter(edit.tenant(), 1)
+                .thenAccept(place -> {
+                    if (edit.outcome().isDone()) {
+                        place.abandon();
+                    } else {
+                        Edit begun = edit(edit.tenant());
+                        begun.outcome().thenAccept(edit.outcome()::complete).thenRun(place::close);
+                        commit(begun);
+                    }
+                })
+                .exceptionally(refusal -> {
+                    edit.outcome().completeExceptionally(refusal);
+                    return null;
+                });
     }
 
     private void commit(Edit edit) {
@@ -278,8 +355,11 @@ class EditAdmissionTest {
         return lookupsAreRefused;
     }
 
-    private Consumer<Edit> inQueue(FairQueue.Limit limit, Consumer<Edit> start) {
-        FairQueue queue = new FairQueue(clock, limit, overload, Work.EDIT.patienceMillis, Budget.tooMany("Send less."));
+    private FairQueue queueOf(FairQueue.Limit limit) {
+        return new FairQueue(clock, limit, overload, Work.EDIT.patienceMillis, Budget.tooMany("Send less."));
+    }
+
+    private static Consumer<Edit> inQueue(FairQueue queue, Consumer<Edit> start) {
         return edit -> queue.enter(edit.tenant(), 1)
                 .thenCompose(place -> place.during(() -> {
                     start.accept(edit);

@@ -101,7 +101,7 @@ final class RequestAdmission {
             exchange.requireToken();
             begun.complete(place);
         } catch (RuntimeException e) {
-            place.close();
+            place.abandon();
             begun.completeExceptionally(e);
         }
     }
