@@ -109,6 +109,7 @@ class OpenAttemptsTest {
     @Test
     void abortThatEndedItsUploadDoesNotGet429ForItsKey() {
         Scene.small(scene -> {
+            scene.auditor.stop();
             scene.replace("", Scene.file(1, "1"));
             long id = scene.call(
                             engine -> engine.builder().parts().open(TABLE, new Caller("", "open"), Scene.options("")))
