@@ -228,9 +228,8 @@ final class OverloadBenchmark extends Benchmark {
     }
 
     private static String processOf(Run run, NodeConfig node) throws IOException {
-        return Long.toString(run.usage
-                .processId(node)
-                .orElseThrow(() -> new BenchException(node.id() + " is not on this machine")));
+        return Long.toString(
+                run.usage.processId(node).orElseThrow(() -> new BenchException(node.id() + " is not on this machine")));
     }
 
     /** Returns the goodput a second. */

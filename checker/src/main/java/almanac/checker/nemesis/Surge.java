@@ -138,12 +138,23 @@ final class Surge {
     private void keepSendingMany(Http http, Node node, String name, String table) {
         for (int number = 0; !isOver; number++) {
             String prefix = name + "-" + number + "-";
-            List<String> keys =
-                    IntStream.range(0, MANY_EDITS).mapToObj(index -> prefix + index).toList();
+            List<String> keys = IntStream.range(0, MANY_EDITS)
+                    .mapToObj(index -> prefix + index)
+                    .toList();
             Object edits = keys.stream()
                     .map(key -> Map.of(
-                            "tenant", "surge", "table", table, "op", "put", "key", key, "idempotency_key", key,
-                            "row", Map.of("v", "1")))
+                            "tenant",
+                            "surge",
+                            "table",
+                            table,
+                            "op",
+                            "put",
+                            "key",
+                            key,
+                            "idempotency_key",
+                            key,
+                            "row",
+                            Map.of("v", "1")))
                     .toList();
             Reply reply = http.send(
                     node,

@@ -122,13 +122,7 @@ record Write(
                 long openedBase =
                         opened == null ? -1 : opened.reply().path("base").asLong();
                 Write told = new Write(
-                        name,
-                        first.request(),
-                        startMicros,
-                        call.endMicros(),
-                        openedBase,
-                        openedMicros,
-                        outcome(call));
+                        name, first.request(), startMicros, call.endMicros(), openedBase, openedMicros, outcome(call));
                 Write earlier = write;
                 if (earlier == null) {
                     write = told;

@@ -363,7 +363,8 @@ final class TableWriter {
                 }
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().mayFollow() && outcomes.size() == open.size();
-                if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), open, mayBeFollowed)) {
+                if (!draft.hasChanges()
+                        || swapWithinQuotas(before, merged(draft, open.getFirst()), open, mayBeFollowed)) {
                     answer(open, outcomes);
                 }
             }

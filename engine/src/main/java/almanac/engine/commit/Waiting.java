@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeSaved whether a swap that had it got no answer
  */
 record Waiting(
-        Write write, long sinceMillis, long bytes, long chargedBytes, Lane lane, CompletableFuture<Outcome> outcome, AtomicBoolean mayBeSaved) {
+        Write write,
+        long sinceMillis,
+        long bytes,
+        long chargedBytes,
+        Lane lane,
+        CompletableFuture<Outcome> outcome,
+        AtomicBoolean mayBeSaved) {
     Waiting(Write write, long sinceMillis, long bytes, long chargedBytes) {
         this(write, sinceMillis, bytes, chargedBytes, Lane.PROMPT, new CompletableFuture<>(), new AtomicBoolean());
     }

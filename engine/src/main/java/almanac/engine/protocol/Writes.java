@@ -107,8 +107,7 @@ public final class Writes {
                 .callLive(committer, inTime(write, clientDeadline), DEADLINE_MILLIS)
                 .thenApply(outcome -> new Decided(committer, outcome))
                 .exceptionallyCompose(failure -> mayPassOn(AlmanacException.unwrap(failure), deadline)
-                        ? node.scheduler()
-                                .spawn(() -> decide(write, deadline, clientDeadline, Set.of(committer), held))
+                        ? node.scheduler().spawn(() -> decide(write, deadline, clientDeadline, Set.of(committer), held))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -177,10 +176,11 @@ public final class Writes {
         }
     }
 
-    private CompletableFuture<Outcome> sendAlone(Write write, long deadline, long clientDeadline, @Nullable Set<String> failed) {
+    private CompletableFuture<Outcome> sendAlone(
+            Write write, long deadline, long clientDeadline, @Nullable Set<String> failed) {
         return node.scheduler()
-                .spawn(() -> decide(write, deadline, clientDeadline, failed, null)
-                        .outcome());
+                .spawn(() ->
+                        decide(write, deadline, clientDeadline, failed, null).outcome());
     }
 
     /** For a {@link Write} that is first sent now. */

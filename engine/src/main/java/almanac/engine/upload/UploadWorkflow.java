@@ -383,7 +383,8 @@ final class UploadWorkflow {
     Outcome fail(Problem problem) {
         Upload.State state =
                 problem.code().isRefusal() || upload.resumable() ? Upload.State.REFUSED : Upload.State.ABORTED;
-        Outcome.Ended end = Outcome.Ended.without(upload, state, problem, digest).after(bytesRead);
+        Outcome.Ended end =
+                Outcome.Ended.without(upload, state, problem, digest).after(bytesRead);
         // The problem may be that its commit got no answer.
         return problem.code().status() < 500 ? close(end) : OpenAttempt.then(() -> close(end));
     }

@@ -37,8 +37,7 @@ class OpenAttemptsTest {
 
     @Test
     void editThatOneCommitterSavedDoesNotGetTheNextOnes429() {
-        Scene.small(scene ->
-                savedAndPassedOn(scene, () -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2"))));
+        Scene.small(scene -> savedAndPassedOn(scene, () -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2"))));
     }
 
     @Test
@@ -93,8 +92,8 @@ class OpenAttemptsTest {
             CompletableFuture<Long> patch = scene.start(scene.edit(TABLE, Edit.Op.PATCH, "k0", "a=2"));
             scene.cluster.within(1000, "the swap is sent", () -> swaps.count() > 0);
             swaps.stop();
-            List<Charge> full = List.of(
-                    fill(scene.cluster.machine("commit-1")), fill(scene.cluster.machine("commit-2")));
+            List<Charge> full =
+                    List.of(fill(scene.cluster.machine("commit-1")), fill(scene.cluster.machine("commit-2")));
 
             Problem told = failureOf(scene, patch);
 
