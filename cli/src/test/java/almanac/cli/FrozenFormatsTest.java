@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.engine.catalog.Family;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.ClusterFiles;
 import almanac.server.net.PeerNetwork;
-import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.io.InputStream;
@@ -230,11 +230,11 @@ class FrozenFormatsTest {
         }
         assertThat(files.stream().filter(file -> file.endsWith("format-1")))
                 .isNotEmpty()
-                .allSatisfy(lock -> assertThat(lock.resolveSibling("format-" + Versions.FORMAT))
+                .allSatisfy(lock -> assertThat(lock.resolveSibling("format-" + Levels.FIRST))
                         .exists());
         assertThat(files.stream().filter(file -> file.endsWith("snapshot")))
                 .isNotEmpty()
-                .allSatisfy(file -> assertThat(file).binaryContent().startsWith(Versions.FORMAT));
+                .allSatisfy(file -> assertThat(file).binaryContent().startsWith(Levels.FIRST));
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,12 @@ record Machines(LocalCluster processes, Consumer<String> log) {
         } else {
             log.accept("Now on " + node.host() + ": systemctl stop almanac@" + node.id());
         }
+    }
+
+    /** For a node that doesn't run here. */
+    void askForRelease(NodeConfig node) {
+        log.accept("Now on %s, with release %s installed: systemctl restart almanac@%s"
+                .formatted(node.host(), Versions.RELEASE, node.id()));
     }
 
     /** Throws if a node that was started is known to have died. */

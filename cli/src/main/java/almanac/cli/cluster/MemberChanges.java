@@ -2,10 +2,13 @@ package almanac.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.cli.cluster.RollingRestart.Scope;
 import almanac.engine.catalog.Membership;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.engine.members.Reconciler.Outlook;
 import almanac.engine.members.Requests;
+import almanac.engine.members.Upgrades;
 import almanac.engine.members.Wait;
 import almanac.engine.tenant.Token;
 import almanac.server.config.ClusterConfig;
@@ -158,7 +161,38 @@ public final class MemberChanges implements AutoCloseable {
 
     /** Starts the nodes that are stopped, ends the changes that are under way, and restarts the others, or those that need it. */
     public List<NodeConfig> restart(boolean onlyChanged) throws IOException, InterruptedException {
-        RollingRestart restart = new RollingRestart(machines, watch, calls, force, onlyChanged);
+        return restart(onlyChanged ? Scope.CHANGED : Scope.ALL);
+    }
+
+    /** The same for the nodes that run another release than this command, be it older or newer. The level stays. */
+    public List<NodeConfig> upgrade() throws IOException, InterruptedException {
+        for (NodeConfig node : processes.readFile().nodes()) {
+            OwnRelease.requireFit(node, watch.seenBy(node));
+        }
+        return restart(Scope.OTHER_RELEASES);
+    }
+
+    public int level() {
+        return calls.welcome().level().number();
+    }
+
+    /** Raises the level to this release's highest, and returns the one that it had. */
+    public int finishUpgrade() {
+        int before = level();
+        calls.request(new Upgrades.Raise(Levels.OWN.highest()));
+        // After a scheduler's restarts, the last node's tables still have their second copies.
+        calls.request(new Requests.Restart(List.of()));
+        return before;
+    }
+
+    /** Returns once the node is safe to stop. Its tables that have one copy keep a second until the next restart or upgrade ends. */
+    public void prepareStop(String id) throws IOException, InterruptedException {
+        new RollingRestart(machines, watch, calls, force, Scope.ALL)
+                .prepareStop(inService(), members().node(id));
+    }
+
+    private List<NodeConfig> restart(Scope scope) throws IOException, InterruptedException {
+        RollingRestart restart = new RollingRestart(machines, watch, calls, force, scope);
         restart.revive(processes.readFile());
         Membership members = calls.welcome().members();
         for (NodeConfig node : processes.readFile().named(members.retired())) {
@@ -192,7 +226,7 @@ public final class MemberChanges implements AutoCloseable {
         ClusterConfig cluster = inService();
         nameThoseAway("the new cluster.secret");
         new Rotation(cluster, machines, log, _ -> {})
-                .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, true).roll(cluster));
+                .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, Scope.CHANGED).roll(cluster));
     }
 
     private void nameThoseAway(String lacked) {

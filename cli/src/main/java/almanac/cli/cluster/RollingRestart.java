@@ -6,6 +6,7 @@ import almanac.engine.members.Requests;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Ports;
+import almanac.server.net.Versions;
 import almanac.server.node.ClusterCalls;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,30 +23,44 @@ import java.util.stream.Stream;
 
 /** Restarts a cluster's nodes one at a time, each once it says that it is safe to stop. */
 final class RollingRestart {
+    enum Scope {
+        ALL,
+        /** The nodes that report {@code needs_restart}. */
+        CHANGED,
+        /** The nodes that don't run the release of this command. */
+        OTHER_RELEASES;
+
+        /** @param node its entry in a status */
+        boolean includes(JsonTree node) {
+            return switch (this) {
+                case ALL -> node.path("up").asBoolean(false);
+                case CHANGED -> node.at("/config/needs_restart").asBoolean(false);
+                case OTHER_RELEASES -> ALL.includes(node) && !OwnRelease.runsOn(node);
+            };
+        }
+    }
+
     private final Machines machines;
     private final Watch watch;
     private final ClusterCalls calls;
     private final boolean force;
-    private final boolean onlyChanged;
+    private final Scope scope;
     private final Set<String> started = new HashSet<>();
     private final List<NodeConfig> restarted = new ArrayList<>();
 
-    /**
-     * @param force restarts serving nodes although lookups will fail, and store nodes although repairs are due
-     * @param onlyChanged leaves out the nodes that don't report {@code needs_restart}
-     */
-    RollingRestart(Machines machines, Watch watch, ClusterCalls calls, boolean force, boolean onlyChanged) {
+    /** @param force restarts serving nodes although lookups will fail, and store nodes although repairs are due */
+    RollingRestart(Machines machines, Watch watch, ClusterCalls calls, boolean force, Scope scope) {
         this.machines = machines;
         this.watch = watch;
         this.calls = calls;
         this.force = force;
-        this.onlyChanged = onlyChanged;
+        this.scope = scope;
     }
 
     /** Starts the file's nodes that are stopped, and restarts those that aren't ready. Until then the map may be out of reach. */
     void revive(ClusterConfig file) throws IOException, InterruptedException {
         startStopped(file, file.ownNodes());
-        Map<NodeConfig, JsonTree> unready = due(file.ownNodes());
+        Map<NodeConfig, JsonTree> unready = due(file, file.ownNodes());
         unready.values().removeIf(status -> status.path("ready").asBoolean(false));
         List<NodeConfig> answering = new ArrayList<>();
         for (Map.Entry<NodeConfig, JsonTree> node : unready.entrySet()) {
@@ -78,7 +93,7 @@ final class RollingRestart {
         watch.await(node.id() + " is ready, or holds no table's only copy", () -> {
             Watch.Status status = watch.seenBy(node);
             isReady.set(isReady(status, node));
-            return isReady.get() || !holdsOnlyCopy(status, node);
+            return isReady.get() || !holdsOnlyCopy(status, node) || machines.isStopped(file, node);
         });
         if (!isReady.get()) {
             restart(file, node);
@@ -92,7 +107,7 @@ final class RollingRestart {
     /** Returns all the nodes that were restarted. */
     List<NodeConfig> roll(ClusterConfig cluster) throws IOException, InterruptedException {
         startStopped(cluster, cluster.nodes());
-        List<NodeConfig> due = inOrder(due(cluster.nodes()));
+        List<NodeConfig> due = inOrder(due(cluster, cluster.nodes()));
         for (NodeConfig node : due) {
             // A node that lacks room may get it only from these restarts.
             await(cluster, Watch.Status::isReadyButForRoom);
@@ -110,33 +125,53 @@ final class RollingRestart {
         return restarted;
     }
 
+    /** Returns once another may stop the node. One that isn't ready and answers no lookup has nothing to hand over. */
+    void prepareStop(ClusterConfig cluster, NodeConfig node) throws IOException, InterruptedException {
+        Watch.Status status = watch.seenBy(node);
+        if (isReady(status, node) || answersLookups(status.of(node))) {
+            if (node.has(Role.SERVE) && !force) {
+                calls.request(new Requests.Restart(List.of(node.id())));
+            }
+            awaitSafeToStop(cluster, node);
+        }
+    }
+
     private void startStopped(ClusterConfig cluster, List<NodeConfig> nodes) throws IOException {
         for (NodeConfig node : nodes) {
-            if (!Ports.isListening(node) && started.add(node.id())) {
+            boolean isStopped = machines.runsHere(node) ? machines.isStopped(cluster, node) : !Ports.isListening(node);
+            if (isStopped && started.add(node.id())) {
                 machines.start(cluster, node);
             }
         }
     }
 
     /** With the status of each. A node that was removed has none. */
-    private Map<NodeConfig, JsonTree> due(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    private Map<NodeConfig, JsonTree> due(ClusterConfig cluster, List<NodeConfig> nodes)
+            throws IOException, InterruptedException {
         ClusterConfig file = machines.processes().readFile();
         Map<NodeConfig, JsonTree> due = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
-            if (!started.contains(node.id())) {
-                watch.await(node.id() + " has read this cluster.json", () -> {
-                    Watch.Status status = watch.seenBy(node);
-                    due.put(node, status.of(node));
-                    String digest = status.of(node).at("/config/own_digest").asString("");
-                    return status.lacks(node)
-                            || (node.runsElsewhere() ? !digest.isEmpty() : digest.equals(file.digestFor(node.id())));
-                });
-            }
+            watch.await(node.id() + " has read this cluster.json", () -> {
+                // An interrupted command may have left it stopping.
+                startStopped(cluster, List.of(node));
+                if (hasBeenStartedAsWanted(node)) {
+                    due.remove(node);
+                    return true;
+                }
+                Watch.Status status = watch.seenBy(node);
+                due.put(node, status.of(node));
+                String digest = status.of(node).at("/config/own_digest").asString("");
+                return status.lacks(node)
+                        || (node.runsElsewhere() ? !digest.isEmpty() : digest.equals(file.digestFor(node.id())));
+            });
         }
-        due.values()
-                .removeIf(status -> !status.at(onlyChanged ? "/config/needs_restart" : "/up")
-                        .asBoolean(false));
+        due.values().removeIf(status -> !scope.includes(status));
         return due;
+    }
+
+    /** The operator may have started it in any release. */
+    private boolean hasBeenStartedAsWanted(NodeConfig node) {
+        return started.contains(node.id()) && (scope != Scope.OTHER_RELEASES || machines.runsHere(node));
     }
 
     /** A full store node comes last, since it is ready again only once it has room. The leader then hands over only once. */
@@ -190,9 +225,16 @@ final class RollingRestart {
     }
 
     private void restart(ClusterConfig cluster, NodeConfig node) throws IOException, InterruptedException {
-        machines.stop(node);
-        watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
-        machines.start(cluster, node);
+        if (scope == Scope.OTHER_RELEASES && !machines.runsHere(node)) {
+            machines.askForRelease(node);
+            watch.await(
+                    node.id() + " runs release " + Versions.RELEASE,
+                    () -> OwnRelease.runsOn(watch.seenBy(node).of(node)));
+        } else {
+            machines.stop(node);
+            watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
+            machines.start(cluster, node);
+        }
         started.add(node.id());
         restarted.add(node);
     }

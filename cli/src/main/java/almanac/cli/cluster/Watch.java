@@ -121,7 +121,7 @@ final class Watch {
             if (waitedNanos > machines.patience().toNanos()) {
                 throw new ClusterException(
                         "gave up waiting until " + what.get() + ". See `almanac status`, mend the cause,"
-                                + " and finish with `almanac cluster restart --changed`");
+                                + " and run this command again, or finish a change of nodes with `almanac cluster restart --changed`");
             }
             if (remarked) {
                 requireNeededNodes(what);

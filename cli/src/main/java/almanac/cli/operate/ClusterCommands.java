@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 /** A cluster on separate machines. */
 @Command(
         name = "cluster",
-        description = "Set up a cluster on separate machines, and add, remove or restart nodes.",
+        description = "Set up a cluster on separate machines, and add, remove, restart or upgrade nodes.",
         subcommands = {
             ClusterCommands.Init.class,
             CertifyCommand.class,
@@ -41,6 +41,8 @@ import picocli.CommandLine.Parameters;
             MembershipCommands.Drain.class,
             MembershipCommands.Remove.class,
             MembershipCommands.Restart.class,
+            MembershipCommands.PrepareStop.class,
+            MembershipCommands.Upgrade.class,
             MembershipCommands.Rotate.class
         },
         footer = "  almanac cluster init --help")

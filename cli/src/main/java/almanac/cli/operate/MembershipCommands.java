@@ -8,7 +8,9 @@ import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Text;
+import almanac.engine.core.Levels;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.Versions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +140,64 @@ final class MembershipCommands {
             List<String> ids =
                     membership.restart(onlyChanged).stream().map(NodeConfig::id).toList();
             output.result(Map.of("restarted", ids), () -> "Restarted " + Text.count(ids.size(), "node") + ".");
+        }
+    }
+
+    @Command(
+            name = "prepare-stop",
+            description = {
+                "Wait until a node is safe to stop, for a scheduler or a script that restarts it.",
+                "Its tables that have only one copy get a second."
+            },
+            footer = "  almanac cluster prepare-stop serve-2 && systemctl restart almanac@serve-2")
+    static final class PrepareStop extends Change {
+        @Parameters(paramLabel = "ID", description = "The node.")
+        String id = "";
+
+        @Override
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
+            membership.prepareStop(id);
+            output.result(Map.of("node", id), () -> id + " may be stopped.");
+        }
+    }
+
+    @Command(
+            name = "upgrade",
+            description = {
+                "Restart the nodes one at a time into the release that runs this command.",
+                "The older release's command goes back, until --finish. If it is interrupted, run it again. " + GUIDED
+            },
+            footer = {"  almanac cluster upgrade", "  almanac cluster upgrade --finish"})
+    static final class Upgrade extends Change {
+        @Option(
+                names = "--finish",
+                description = "Instead, raise the cluster's level. That turns new features on, and closes the way back.")
+        boolean finish;
+
+        @Override
+        void apply(MemberChanges membership) throws IOException, InterruptedException {
+            int highest = Levels.OWN.highest();
+            if (finish) {
+                boolean hasRisen = membership.finishUpgrade() < highest;
+                output.result(
+                        Map.of("level", highest),
+                        () -> hasRisen
+                                ? "The cluster is now at level " + highest + "."
+                                : "The cluster is already at level " + highest + ", the highest of this release.");
+                return;
+            }
+            List<String> ids = membership.upgrade().stream().map(NodeConfig::id).toList();
+            int level = membership.level();
+            output.result(
+                    Map.of("restarted", ids, "release", Versions.RELEASE, "level", level),
+                    () -> "Restarted %s. The cluster runs release %s, at level %d.%s"
+                            .formatted(
+                                    Text.count(ids.size(), "node"),
+                                    Versions.RELEASE,
+                                    level,
+                                    level < highest
+                                            ? " Once you won't go back, run `almanac cluster upgrade --finish`."
+                                            : ""));
         }
     }
 

@@ -25,7 +25,7 @@ public final class StatusCommands {
             footer = {"  almanac status", "  almanac status acme/prices"})
     public static final class Status extends ClientCommand {
         private static final List<String> OF_A_HEALTHY_NODE =
-                List.of("id", "roles", "url", "zone", "draining", "safe_to_stop", "free_bytes");
+                List.of("id", "roles", "url", "zone", "levels", "draining", "safe_to_stop", "free_bytes");
 
         @Parameters(arity = "0..1", paramLabel = "TENANT/TABLE", description = "A table. Default: the cluster.")
         @Nullable

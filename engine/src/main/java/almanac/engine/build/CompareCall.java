@@ -17,6 +17,9 @@ import almanac.format.rows.FramePart;
 record CompareCall(TableName table, long uploadBase, long baseVersion, long rowSet, long setRows) {
     static final String TAG = "compare-rows";
 
+    /** Of the call, the part that follows it, and the reply. */
+    private static final int FORMAT_VERSION = 1;
+
     /**
      * As {@link Matched}.
      *
@@ -64,6 +67,7 @@ record CompareCall(TableName table, long uploadBase, long baseVersion, long rowS
     Encoder encode() {
         return new Encoder()
                 .text(TAG)
+                .number(FORMAT_VERSION)
                 .text(table.tenant())
                 .text(table.table())
                 .number(uploadBase)
@@ -73,6 +77,7 @@ record CompareCall(TableName table, long uploadBase, long baseVersion, long rowS
     }
 
     static CompareCall decode(Decoder in) {
+        in.expectFormat(FORMAT_VERSION, "a call to compare rows");
         return new CompareCall(new TableName(in.text(), in.text()), in.number(), in.number(), in.number(), in.number());
     }
 }

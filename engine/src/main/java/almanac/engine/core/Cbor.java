@@ -32,9 +32,16 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
-/** Turns records into bytes, for calls between nodes and for the catalog: a format version, then CBOR. */
+/**
+ * Turns records into bytes, for calls between nodes and for the catalog: a format version, then CBOR. A field that this release
+ * doesn't know is refused, since it may be a guard to obey or data to keep. So a new field must be left out below its level.
+ */
 public final class Cbor {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Of 0.3.0 and before. What is unknown in such a record is a field that has since been given up. */
+    private static final int EARLIER_VERSION = 1;
+
     private static final CBORMapper MAPPER = CBORMapper.builder(CBORFactory.builder()
                     // Names are users' text, and Jackson's shared table of names fails when too many hash alike.
                     .disable(CBORFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
@@ -42,6 +49,7 @@ public final class Cbor {
             .changeDefaultVisibility(seen -> seen.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
             // A record from an earlier release lacks the newer fields.
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .withConfigOverride(
                     KeyKind.class,
@@ -81,10 +89,15 @@ public final class Cbor {
     }
 
     public static <T> T decode(byte[] bytes, int offset, Class<T> type) {
+        boolean isEarlier = bytes[offset] == EARLIER_VERSION;
         int start = new Decoder(bytes, offset)
-                .expectFormat(FORMAT_VERSION, "a record")
+                .expectFormat(isEarlier ? EARLIER_VERSION : FORMAT_VERSION, "a record")
                 .position();
-        return MAPPER.readValue(bytes, start, bytes.length - start, type);
+        return isEarlier
+                ? MAPPER.readerFor(type)
+                        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                        .readValue(bytes, start, bytes.length - start)
+                : MAPPER.readValue(bytes, start, bytes.length - start, type);
     }
 
     /** The bytes that equal records share. A new field must be left out while null, or a retry across an upgrade gets 422. */

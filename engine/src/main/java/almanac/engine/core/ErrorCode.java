@@ -36,6 +36,7 @@ public enum ErrorCode {
     TOO_FEW_ROWS(409, "The file has shrunk by half or looks cut. See `allow_shrink`."),
     TOO_MANY_REMOVED(409, "The file takes out more keys than `max_removed_percent` allows. See `allow_shrink`."),
     UPLOAD_CLOSED(409, "The upload has ended, or its commit has begun."),
+    UPGRADE_UNFINISHED(409, "The request needs a level that the cluster has yet to be raised to."),
     VERSION_EXPIRED(410, "The version has left the history, or a recovery lost it."),
     ROW_CHANGED(412, "The edit's condition failed. Read the row again."),
     SETTINGS_CHANGED(412, "The settings no longer have the tag that `If-Match` names."),

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 public final class Enrolment {
     private static final long PAUSE_MILLIS = 500;
 
+    /** A node isn't ready before the map has its levels. */
+    private static final long STARTING_PAUSE_MILLIS = 20;
+
     private Enrolment() {}
 
     /** Call it before the engine starts. */
@@ -31,14 +34,21 @@ public final class Enrolment {
             }
             return checkup.get();
         });
+        Upgrades.answerAt(node);
         // A forced start may bring a map from before this node entered.
         AtomicBoolean hasEntered = new AtomicBoolean();
         Tasks.repeat(node.scheduler(), "enter the cluster", PAUSE_MILLIS, () -> {
+            while (!catalog.hasSynced()) {
+                node.scheduler().sleep(STARTING_PAUSE_MILLIS);
+            }
             Membership now = Membership.of(catalog);
-            if (now != null
-                    && catalog.hasSynced()
-                    && !now.retired().contains(self.id())
-                    && (!hasEntered.get() || now.find(self.id()).isEmpty())) {
+            if (now == null || now.retired().contains(self.id())) {
+                return;
+            }
+            if (!Upgrades.isEnrolled(node)) {
+                Upgrades.enrol(node);
+            }
+            if (!hasEntered.get() || now.find(self.id()).isEmpty()) {
                 enter(catalog, self);
                 hasEntered.set(true);
             }

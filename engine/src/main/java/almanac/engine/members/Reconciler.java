@@ -2,6 +2,7 @@ package almanac.engine.members;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Membership.Entry;
 import almanac.engine.catalog.Membership.State;
@@ -122,7 +123,8 @@ public final class Reconciler {
         Transaction step = new Transaction().replace(record, next);
         record.get().nodes().stream()
                 .filter(member -> next.retired().contains(member.id()))
-                .forEach(member -> step.replace(catalog.read(Draining.FAMILY, member.id()), null));
+                .forEach(member -> step.replace(catalog.read(Draining.FAMILY, member.id()), null)
+                        .delete(Level.SPOKEN, member.id()));
         if (catalog.swap(step)) {
             LOG.info("The members have changed: {}", describe(record.get(), next));
         }

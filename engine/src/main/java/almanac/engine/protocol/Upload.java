@@ -11,6 +11,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.Settings;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param restored the version that a restore or an undo brings back, or 0 if that has no table. Null for other kinds, and in some earlier records
  * @param origin null also in a record of 0.2.0
  * @param openedMillis 0 in a record of 0.2.0
+ * @param level the cluster's at its opening. All its parts and files are written, and its rule is chosen, by that
  */
 public record Upload(
         long id,
@@ -50,13 +52,15 @@ public record Upload(
         @JsonInclude(JsonInclude.Include.NON_NULL) Outcome.@Nullable BytesRead whole,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long restored,
         Progress progress,
-        long openedMillis) {
+        long openedMillis,
+        int level) {
     public static final Family<Upload> FAMILY =
             Family.of("upload/", Upload.class).decodedForEachRead();
 
-    /** A record from 0.1.0 has no policy. */
+    /** A record from 0.1.0 has no policy, and one from before 0.4.0-preview no level. */
     public Upload {
         policy = requireNonNullElse(policy, EditPolicy.UNSET);
+        level = Math.max(level, Levels.FIRST);
     }
 
     public enum Kind {
@@ -260,7 +264,8 @@ public record Upload(
                 whole,
                 restored,
                 progress,
-                openedMillis);
+                openedMillis,
+                level);
     }
 
     public Upload startingFrom(@Nullable Origin found) {
@@ -277,7 +282,8 @@ public record Upload(
                 whole,
                 restored,
                 progress,
-                openedMillis);
+                openedMillis,
+                level);
     }
 
     public Upload restoring(long version) {
@@ -294,7 +300,8 @@ public record Upload(
                 whole,
                 version,
                 progress,
-                openedMillis);
+                openedMillis,
+                level);
     }
 
     /** Whether a purge may be committed while it is open. */
@@ -324,7 +331,8 @@ public record Upload(
                 whole,
                 restored,
                 progress,
-                openedMillis);
+                openedMillis,
+                level);
     }
 
     /** What becomes of the edits at or before its base. */
@@ -377,7 +385,8 @@ public record Upload(
                 whole,
                 restored,
                 next,
-                openedMillis);
+                openedMillis,
+                level);
     }
 
     public Outcome.Ended aborted() {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record ShardCall(TableName table, long seed, long set, int mostBytes, boolean isOfLookup, Keys keys) {
     public static final String TAG = "shard-rows";
 
+    /** Of the call and its reply. */
+    private static final int FORMAT_VERSION = 1;
+
     private static final int CANNOT = 0;
     private static final int TOO_MANY_BYTES = 1;
     private static final int ROWS = 2;
@@ -38,6 +41,7 @@ public record ShardCall(TableName table, long seed, long set, int mostBytes, boo
     public byte[] encode() {
         Encoder out = new Encoder(128 + keys.bytes().length + Integer.BYTES * keys.count());
         keys.encode(out.text(TAG)
+                .number(FORMAT_VERSION)
                 .text(table.tenant())
                 .text(table.table())
                 .number(seed)
@@ -49,6 +53,7 @@ public record ShardCall(TableName table, long seed, long set, int mostBytes, boo
 
     /** After the tag. */
     public static ShardCall decode(Decoder in) {
+        in.expectFormat(FORMAT_VERSION, "a call for a shard's rows");
         return new ShardCall(
                 new TableName(in.text(), in.text()), in.number(), in.number(), in.count(), in.flag(), Keys.decode(in));
     }

@@ -14,6 +14,7 @@ import almanac.engine.build.Staging;
 import almanac.engine.build.UploadWrites;
 import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Ids;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
@@ -224,7 +225,8 @@ public final class UploadLog {
                 whole,
                 null,
                 progress,
-                node.scheduler().wallMillis());
+                node.scheduler().wallMillis(),
+                Level.of(node.catalog()));
     }
 
     /** The upload's record in the mirror. Another table's upload is as good as none. */

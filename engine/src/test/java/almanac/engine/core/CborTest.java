@@ -1,7 +1,9 @@
 package almanac.engine.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,29 @@ class CborTest {
                     .mapToObj(letter::repeat)
                     .collect(Collectors.toMap(name -> name, name -> name))));
         }
+    }
+
+    private record Later(Map<String, String> cells, long guard) {}
+
+    private record Holder(List<Object> rows) {}
+
+    private record OfRows(List<Row> rows) {}
+
+    @Test
+    void fieldOfALaterReleaseIsRefusedAtAnyDepth() {
+        Later later = new Later(Map.of(), 7);
+
+        assertThatThrownBy(() -> Cbor.decode(Cbor.encode(later), 0, Row.class)).hasMessageContaining("guard");
+        assertThatThrownBy(() -> Cbor.decode(Cbor.encode(new Holder(List.of(later))), 0, OfRows.class))
+                .hasMessageContaining("guard");
+    }
+
+    @Test
+    void recordFromBeforeLevelsOpensWithoutTheFieldsThatWereGivenUp() {
+        byte[] stored = Cbor.encode(new Holder(List.of(new Later(Map.of("k", "v"), 7))));
+        stored[0] = 1;
+
+        assertThat(Cbor.decode(stored, 0, OfRows.class).rows()).containsExactly(new Row(Map.of("k", "v")));
     }
 
     private static void assertReadBack(Row row) {

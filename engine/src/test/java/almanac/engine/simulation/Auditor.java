@@ -11,6 +11,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Request;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
@@ -262,7 +263,8 @@ final class Auditor {
                 null,
                 null,
                 null,
-                0);
+                0,
+                Levels.FIRST);
     }
 
     private void moved(Ledger ledger, Pointer pointer) {

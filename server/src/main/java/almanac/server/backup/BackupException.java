@@ -1,5 +1,7 @@
 package almanac.server.backup;
 
+import almanac.engine.core.Levels;
+
 /** A backup or a recovery can't go on. The message names the cause and the cure. */
 public sealed class BackupException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -25,8 +27,9 @@ public sealed class BackupException extends RuntimeException {
     static final class OfLaterRelease extends BackupException {
         private static final long serialVersionUID = 1L;
 
-        OfLaterRelease(String file, int format) {
-            super(file + " has format " + format + "; use the release that wrote it");
+        OfLaterRelease(String file, int level) {
+            super("%s is of level %d, and this release speaks %s; use the release that wrote it"
+                    .formatted(file, level, Levels.OWN));
         }
     }
 

@@ -1,9 +1,10 @@
 package almanac.server.backup;
 
+import almanac.engine.catalog.Level;
 import almanac.engine.core.Cbor;
+import almanac.engine.core.Levels;
 import almanac.engine.tenant.Tenant;
 import almanac.format.bytes.CorruptFileException;
-import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -28,12 +29,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * One backup: a magic number and a format version, then a {@link Header}, then as many {@link SavedTable}s as that
+ * One backup: a magic number and the level of its cluster, which is also the version of its layout, then a {@link Header}, then as many {@link SavedTable}s as that
  * announces. Each of them is a frame: a length, a CRC32C, and the bytes.
  */
 final class BackupFile {
     private static final long MAGIC = 0x416c6d4261636b75L;
-    private static final int FORMAT_VERSION = Versions.FORMAT;
 
     /**
      * @param highestVersion of any table, or of the recovery that the cluster came from
@@ -54,6 +54,14 @@ final class BackupFile {
         /** A backup of release 0.1.0 has no such list. */
         Header {
             damaged = Objects.requireNonNullElse(damaged, List.of());
+        }
+
+        /** That of its cluster. A step has that record too. */
+        int level() {
+            byte[] record = records.get(Level.FAMILY.key(""));
+            return Math.max(
+                    Levels.OWN.lowest(),
+                    record == null ? 0 : Level.FAMILY.decoder().apply(record).number());
         }
 
         /** Of its point. */
@@ -90,7 +98,7 @@ final class BackupFile {
         Writer(Path file, Header header) throws IOException {
             out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 20));
             out.writeLong(MAGIC);
-            out.writeInt(FORMAT_VERSION);
+            out.writeInt(header.level());
             frame(Cbor.encode(header));
         }
 
@@ -138,7 +146,7 @@ final class BackupFile {
         }
 
         boolean isOfEarlierRelease() {
-            return format < FORMAT_VERSION;
+            return format < Levels.OWN.highest();
         }
 
         String location() {
@@ -156,7 +164,7 @@ final class BackupFile {
                 throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
             }
             int number = start.getInt();
-            if (number < 1 || number > FORMAT_VERSION) {
+            if (number < 1 || number > Levels.OWN.highest()) {
                 throw new BackupException.OfLaterRelease(file, number);
             }
             return number;

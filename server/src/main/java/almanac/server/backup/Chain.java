@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Pointer;
 import almanac.format.keyed.FileRef;
 import almanac.server.node.OperatorMap;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -155,7 +157,7 @@ final class Chain {
     }
 
     /**
-     * Adds a step, unless nothing has changed. Returns false if the chain was abandoned, or the cluster has left its history.
+     * Adds a step, unless nothing has changed. Returns false if the chain was abandoned, or the cluster has left its history or its level.
      *
      * @param isHeld whether the cleaner has been held back since before the map was read
      */
@@ -166,7 +168,8 @@ final class Chain {
         if (pending != null) {
             publish(pending);
         }
-        if (isBroken || !now.lineage().follows(lineage())) {
+        // The last point of the level before is the way back, so it stays the end of its chain.
+        if (isBroken || !now.lineage().follows(lineage()) || !Arrays.equals(now.level(), contents.level())) {
             return false;
         }
         Difference pointers = Difference.between(pointersOf(contents), pointersOf(now));
@@ -219,6 +222,7 @@ final class Chain {
         damaged.addAll(newlyDamaged);
         removed.addAll(newlyDamaged);
         Difference records = Difference.between(lasting, now.lasting(damaged));
+        Optional.ofNullable(now.level()).ifPresent(level -> records.changed().put(Level.FAMILY.key(""), level));
         return new BackupFile.Header(
                 now.map().revision(),
                 wallMillis,

@@ -8,6 +8,7 @@ import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.LastBackup;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Obstacle;
 import almanac.engine.catalog.Placement;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a backup takes from a cluster's map. */
 record Contents(ClusterConfig cluster, OperatorMap.Records map) {
@@ -52,6 +54,7 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
             LastBackup.FAMILY,
             Draining.FAMILY,
             Membership.FAMILY,
+            Level.SPOKEN,
             Restarting.FAMILY,
             SettingsInForce.FAMILY,
             FolderTag.FAMILY,
@@ -65,6 +68,11 @@ record Contents(ClusterConfig cluster, OperatorMap.Records map) {
     Lineage lineage() {
         return Lineage.of(
                 map.of(Identity.FAMILY).get(""), map.of(Lineage.ORIGIN).get(""), cluster.adminToken(), map.revision());
+    }
+
+    /** The record, as it is stored. */
+    byte @Nullable [] level() {
+        return map.values().get(Level.FAMILY.key(""));
     }
 
     /** Those that the cluster runs with, or until a committer has told of them, those of the file. */

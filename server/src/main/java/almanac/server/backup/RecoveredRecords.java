@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.LostVersions;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
@@ -29,6 +30,7 @@ final class RecoveredRecords {
         put(LostVersions.FAMILY, LostVersions.OTHER_TABLES, LostVersions.NONE.with(new LostVersions.Gap(0, version)));
         put(Recovered.FAMILY, "", new Recovered(version));
         put(Identity.FAMILY, "", Identity.newLine(header.lineage().cluster(), new SecureRandom()::nextLong));
+        put(Level.FAMILY, "", new Level(header.level()));
         put(Lineage.ORIGIN, "", header.lineage());
         replaceAll(Token.FAMILY, Token::suspend);
     }

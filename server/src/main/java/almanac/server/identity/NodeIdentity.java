@@ -3,6 +3,7 @@ package almanac.server.identity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import almanac.engine.catalog.Level;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -86,6 +87,7 @@ public final class NodeIdentity implements AutoCloseable {
         this.member = member;
         this.map = new VettedMap(
                 pointers, fed -> toWhole(fed, wholeMap), witness, inquest.marks(), inquest.store(), this::admit);
+        network.reachLevel(witness.level());
         network.expectMark(() -> map.followed() != null);
     }
 
@@ -98,6 +100,13 @@ public final class NodeIdentity implements AutoCloseable {
                     SETTLE_MILLIS,
                     MILLISECONDS);
         }
+        node.catalog().onChange(key -> {
+            if (key.equals(Level.FAMILY.prefix())) {
+                int level = Level.of(node.catalog());
+                network.reachLevel(level);
+                witness.seeLevel(level);
+            }
+        });
         witness.onChange(() -> saveSoon(troubles));
         saveSoon(troubles);
         var _ = threads.scheduleWithFixedDelay(
@@ -117,6 +126,11 @@ public final class NodeIdentity implements AutoCloseable {
         return refusal;
     }
 
+    /** The level that this node's folder bears, which keeps older releases out of it. Any thread. */
+    public int folderLevel() {
+        return witness.savedLevel();
+    }
+
     /** The fields are listed in server/README.md. */
     public Map<String, Object> status() {
         Map<String, Object> status = new LinkedHashMap<>();
@@ -126,7 +140,7 @@ public final class NodeIdentity implements AutoCloseable {
             status.put("cluster", seen.identity().cluster());
             status.put("line", seen.identity().line());
         }
-        status.put("versions", Versions.OWN);
+        status.put("versions", network.versions().header());
         status.put("other_releases", network.otherReleases());
         status.put("refusing", reason == null ? 0 : 1);
         if (reason != null) {
@@ -140,7 +154,7 @@ public final class NodeIdentity implements AutoCloseable {
         if (!request.path().startsWith(Witnesses.PATH)) {
             return false;
         }
-        request.response().putHeader(Versions.HEADER, Versions.OWN);
+        request.response().putHeader(Versions.HEADER, network.versions().header());
         if (!network.isFromNode(request)) {
             request.response().setStatusCode(ErrorCode.UNAUTHORIZED.status()).end();
             return true;

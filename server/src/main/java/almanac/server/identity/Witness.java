@@ -4,13 +4,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
+import almanac.engine.core.Levels;
 import almanac.format.bytes.CorruptFileException;
 import almanac.server.disk.Disk;
-import almanac.server.net.Versions;
+import almanac.server.disk.FolderLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest point of history that this node has seen, in memory and in a file. The file starts with the revision, which
+ * The latest point of history that this node has seen, in memory and in a file, and its {@link FolderLevel}. The file starts with the revision, which
  * is overwritten in place, so that it needs no room on a full disk. Then come a CRC32C of all else, and the identity.
  */
 public final class Witness {
@@ -33,18 +33,22 @@ public final class Witness {
 
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
-    /** Keeps earlier releases out of a store's folder. */
-    private static final String FORMAT = "format-" + Versions.FORMAT;
 
+    private final Path folder;
     private final Path file;
     private final Object saving = new Object();
     private volatile @Nullable Point point;
     private volatile @Nullable Point saved;
     private volatile @Nullable Point synced;
+    private volatile int level;
+    private volatile int savedLevel;
     private volatile Runnable listener = () -> {};
 
     public Witness(Path folder) throws IOException {
+        this.folder = folder;
         file = folder.resolve(FILE);
+        savedLevel = FolderLevel.of(folder);
+        level = Math.max(savedLevel, Levels.OWN.lowest());
         point = Files.exists(file) ? parse(read(file)) : null;
         saved = point;
     }
@@ -77,14 +81,30 @@ public final class Witness {
         return next;
     }
 
-    /** The one listener is told whenever the point has moved on. It must not wait. */
+    /** The highest that it has seen the cluster at, or else the lowest of this release. Any thread. */
+    int level() {
+        return level;
+    }
+
+    /** Any thread. */
+    int savedLevel() {
+        return savedLevel;
+    }
+
+    /** Any thread. */
+    synchronized void seeLevel(int seen) {
+        level = Math.max(level, seen);
+        listener.run();
+    }
+
+    /** The one listener is told whenever the point or the level has moved on. It must not wait. */
     void onChange(Runnable listener) {
         this.listener = listener;
     }
 
     /** Any thread. */
     boolean isSaved() {
-        return Objects.equals(point, saved);
+        return Objects.equals(point, saved) && (point == null || level == savedLevel);
     }
 
     /** Whether the disk is known to hold that point, or a later one of its era. Any thread. */
@@ -97,6 +117,9 @@ public final class Witness {
     public void save(boolean sync) throws IOException {
         synchronized (saving) {
             Point now = point;
+            if (now != null && level > savedLevel) {
+                saveLevel();
+            }
             if (now == null || now.equals(sync ? synced : saved)) {
                 return;
             }
@@ -129,9 +152,15 @@ public final class Witness {
         }
     }
 
+    private void saveLevel() throws IOException {
+        int now = level;
+        FolderLevel.mark(folder, now);
+        savedLevel = now;
+    }
+
     private void replace(byte[] bytes) throws IOException {
-        Path folder = Files.createDirectories(requireNonNull(file.getParent()));
-        Files.write(folder.resolve(FORMAT), new byte[0]);
+        // The folder may have been emptied.
+        saveLevel();
         Path draft = Files.write(folder.resolve(FILE + ".new"), bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(folder);

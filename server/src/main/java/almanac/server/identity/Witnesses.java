@@ -108,7 +108,7 @@ public final class Witnesses {
         return answer.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
     }
 
-    private static Future<Testimony> read(NodeConfig node, HttpClientResponse response) {
+    private Future<Testimony> read(NodeConfig node, HttpClientResponse response) {
         String versions = response.getHeader(Versions.HEADER);
         if (response.statusCode() != 401) {
             return response.statusCode() == 200
@@ -116,9 +116,9 @@ public final class Witnesses {
                     : Future.failedFuture(response.statusMessage());
         }
         return Future.failedFuture(new Refusal(
-                Versions.OWN.equals(versions)
+                network.versions().workWith(versions)
                         ? "Node " + node.id()
                                 + " has another cluster.secret, or another node has its address. Give every node the same files"
-                        : Versions.mismatch("Node " + node.id(), versions)));
+                        : network.versions().mismatch("Node " + node.id(), versions)));
     }
 }

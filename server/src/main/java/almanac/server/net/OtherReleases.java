@@ -17,9 +17,9 @@ final class OtherReleases {
             .expireAfterWrite(Duration.ofMinutes(1))
             .build();
 
-    void note(String host, @Nullable String versions) {
+    void note(String host, Versions own, @Nullable String versions) {
         if (hosts.asMap().putIfAbsent(host, true) == null) {
-            LOG.warn("{}.", Versions.mismatch("A node or command on " + host, versions));
+            LOG.warn("{}.", own.mismatch("A node or command on " + host, versions));
         }
     }
 

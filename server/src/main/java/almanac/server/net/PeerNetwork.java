@@ -2,6 +2,7 @@ package almanac.server.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.core.Levels;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.SecretFile;
@@ -60,6 +61,7 @@ public final class PeerNetwork {
 
     private final @Nullable Tls tls;
     private final OtherReleases otherReleases = new OtherReleases();
+    private volatile Versions versions = new Versions(Levels.OWN);
     private volatile Supplier<@Nullable Long> era = () -> null;
     private volatile BooleanSupplier storeWasMarked = () -> false;
     private final BulkLinks bulkLinks = new BulkLinks(LinkPace::new);
@@ -211,7 +213,7 @@ public final class PeerNetwork {
                 .setPort(port)
                 .setURI(uri)
                 .putHeader(SECRET_HEADER, secretToSend())
-                .putHeader(Versions.HEADER, Versions.OWN);
+                .putHeader(Versions.HEADER, versions.header());
         if (storeWasMarked.getAsBoolean()) {
             options.putHeader(MARKED_HEADER, "1");
         }
@@ -253,6 +255,15 @@ public final class PeerNetwork {
         return new Sockets(addresses, tls);
     }
 
+    public Versions versions() {
+        return versions;
+    }
+
+    /** From now on it neither takes nor makes calls of a release that speaks only lower levels. */
+    public synchronized void reachLevel(int level) {
+        versions = new Versions(versions.levels().from(level));
+    }
+
     /** From now on, each request names the era of the cluster's history that this node is in, if it knows one. */
     public void speakFor(Supplier<@Nullable Long> eraId) {
         era = eraId;
@@ -290,7 +301,7 @@ public final class PeerNetwork {
     }
 
     /**
-     * Whether the caller has the secret, and the same {@link Versions}. A request that was meant for the node that had
+     * Whether the caller has the secret, and {@link Versions} that fit. A request that was meant for the node that had
      * this address before doesn't count, or this node would be two replicas.
      */
     public boolean isFromNode(HttpServerRequest request) {
@@ -301,9 +312,9 @@ public final class PeerNetwork {
         if (!isSecret(request.getHeader(SECRET_HEADER)) && !isSecret(request.getHeader(FIRST_SECRET_HEADER))) {
             return false;
         }
-        String versions = request.getHeader(Versions.HEADER);
-        if (!Versions.OWN.equals(versions)) {
-            otherReleases.note(request.remoteAddress().hostAddress(), versions);
+        String callers = request.getHeader(Versions.HEADER);
+        if (!versions.workWith(callers)) {
+            otherReleases.note(request.remoteAddress().hostAddress(), versions, callers);
             return false;
         }
         return true;

@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
@@ -7,7 +8,6 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.members.Reconciler;
-import almanac.engine.members.Requests;
 import almanac.engine.node.Node;
 import almanac.engine.tenant.Token;
 import almanac.server.config.ClusterConfig;
@@ -33,6 +33,7 @@ public final class ClusterCalls implements AutoCloseable {
      */
     public record Welcome(
             Membership members,
+            Level level,
             Map<String, String> settings,
             @Nullable String adminToken) {}
 
@@ -69,6 +70,7 @@ public final class ClusterCalls implements AutoCloseable {
             String credential = Token.ofReplacedAdmin(adminToken).grant().credential();
             return new Welcome(
                     node.catalog().read(Membership.FAMILY, "").get(),
+                    new Level(Level.of(node.catalog())),
                     own.settings(),
                     node.catalog().get(Token.FAMILY, credential) == null ? adminToken : null);
         });
@@ -83,6 +85,7 @@ public final class ClusterCalls implements AutoCloseable {
                     });
                 })
                 .getValue();
+        Preflight.requireSpoken(welcome.level());
         learn(welcome.members());
         return welcome;
     }
@@ -99,8 +102,8 @@ public final class ClusterCalls implements AutoCloseable {
         return answer.getValue();
     }
 
-    /** Returns the members once it is recorded. A refusal is a {@link ClusterException}. */
-    public Membership request(Requests.Request request) {
+    /** Asks the leader for a change, and returns once that is recorded. A refusal is a {@link ClusterException}. */
+    public <R> R request(Call<R> request) {
         try {
             return Patiently.await(() -> {
                 var _ = outlook();

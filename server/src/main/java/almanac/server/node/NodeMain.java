@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +55,7 @@ public final class NodeMain {
                 Unfinished.requireRenewed(cluster);
             }
             Ports.requireFree(node);
-            AutoCloseable running = RunningNode.start(cluster, node.id());
+            RunningNode running = RunningNode.start(cluster, node.id());
             boolean isAllBulk = node.roles().equals(List.of(Role.BUILD));
             BulkCores.start(isAllBulk);
             if (!isAllBulk) {
@@ -64,7 +63,8 @@ public final class NodeMain {
             }
             Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
             ClassArchive.makeAfter(Duration.ofSeconds(cluster.setting("archive_classes_seconds", 600)), classes);
-            new CountDownLatch(1).await();
+            System.err.println("almanac: " + running.awaitObjection());
+            System.exit(1);
         }
     }
 

@@ -6,6 +6,7 @@ import almanac.engine.Engine;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.LastBackup;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Obstacle;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
@@ -14,9 +15,11 @@ import almanac.engine.copy.Copies;
 import almanac.engine.copy.Tally;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.engine.members.Checkup;
 import almanac.engine.members.Reconciler;
+import almanac.engine.members.Upgrades;
 import almanac.engine.members.Wait;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Upload;
@@ -156,6 +159,7 @@ final class NodeStatus {
         return refusal() == null
                 && door.isOpen()
                 && engine.isReady()
+                && Upgrades.isEnrolled(engine.node())
                 && folders.isSound()
                 && (pointer == null || pointer.isReady())
                 && (store == null || store.hasCompared());
@@ -164,6 +168,8 @@ final class NodeStatus {
     /** Tasks only. */
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
+        details.put("levels", Levels.OWN.list());
+        details.put("folder_level", identity.folderLevel());
         details.put(SLOW, engine.node().members().isSlow(self.id()));
         details.put(DISK_STALLED, folders.isStalled());
         details.put(CUT_OFF_FROM, isolation.unreached());
@@ -293,6 +299,10 @@ final class NodeStatus {
     private Map<String, Object> describe(StandIns standIns, @Nullable Exposure exposure) {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("release", Versions.RELEASE);
+        Level level = engine.node().catalog().get(Level.FAMILY, "");
+        if (level != null) {
+            status.put("level", level.number());
+        }
         status.put(
                 "nodes",
                 standIns.cluster().nodes().stream()
@@ -317,6 +327,8 @@ final class NodeStatus {
         if (node.zone() != null) {
             status.put("zone", node.zone());
         }
+        Levels enrolled = engine.node().catalog().get(Level.SPOKEN, node.id());
+        status.put("levels", enrolled == null ? List.of() : enrolled.list());
         status.put("up", report != null);
         status.put("ready", report != null && report.ready());
         status.put("membership", standIns.stateOf(node).name().toLowerCase(Locale.ROOT));

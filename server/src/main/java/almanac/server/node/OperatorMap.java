@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
@@ -89,6 +90,9 @@ public final class OperatorMap implements AutoCloseable {
         }
         while (revision < wanted) {
             PointerStore.Changes step = Patiently.await(this::nextChanges);
+            if (Level.FAMILY.find(step, "") instanceof Level level) {
+                Preflight.requireSpoken(level);
+            }
             if (step.complete()) {
                 values.clear();
             }

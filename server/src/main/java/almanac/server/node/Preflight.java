@@ -1,5 +1,7 @@
 package almanac.server.node;
 
+import almanac.engine.catalog.Level;
+import almanac.engine.core.Levels;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -31,6 +33,12 @@ public final class Preflight {
         if (objection.isPresent() && words.stream().noneMatch(Testimony::following)) {
             throw new Refusal(objection.get());
         }
+    }
+
+    static void requireSpoken(Level level) {
+        Levels.OWN.objectionTo("The cluster", level.number()).ifPresent(reason -> {
+            throw new Refusal(reason);
+        });
     }
 
     /** Whether a cluster has run on the store. */

@@ -20,10 +20,12 @@ import almanac.readers.parse.ParallelRowParser;
 import almanac.readers.parse.Spools;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.copy.CopyFolder;
 import almanac.server.disk.Disk;
+import almanac.server.disk.FolderLevel;
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Threads;
 import almanac.server.http.HttpApi;
@@ -57,6 +59,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -72,6 +75,8 @@ public final class RunningNode implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
+    private final CompletableFuture<String> objection = new CompletableFuture<>();
+
     private RunningNode() {}
 
     /** Returns once the node listens. It is ready when its {@code /health} says so. */
@@ -79,6 +84,11 @@ public final class RunningNode implements AutoCloseable {
         RunningNode node = new RunningNode();
         node.wire(cluster, cluster.node(id));
         return node;
+    }
+
+    /** Waits until the node must stop because the cluster is at a level that it doesn't speak, and says so. */
+    String awaitObjection() {
+        return objection.join();
     }
 
     @Override
@@ -91,6 +101,11 @@ public final class RunningNode implements AutoCloseable {
     private void wire(ClusterConfig cluster, NodeConfig self) throws IOException {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
+        // A store's folder may be a volume of its own, and its marks must go where it goes.
+        Path marked = self.has(Role.STORE) ? folder.resolve("store") : folder;
+        FolderLevel.objectionTo(marked).ifPresent(reason -> {
+            throw new ClusterException(reason);
+        });
         Needs.proveDescriptors();
         HeapShares heap = HeapShares.ofThisProcess(self.roles());
         int workers = Math.clamp(cores / 2, 2, 16);
@@ -105,8 +120,6 @@ public final class RunningNode implements AutoCloseable {
         }
         Roster roster = own(new Roster(cluster, self.id()));
         PeerNetwork network = PeerNetwork.of(roster.contacts(), self);
-        // A store's folder may be a volume of its own, and its mark must go where it goes.
-        Path marked = self.has(Role.STORE) ? folder.resolve("store") : folder;
         Witness witness = new Witness(marked);
         network.speakFor(witness::eraId);
         CompressingStore store = ObjectStores.open(roster.current(), network, scheduler.troubles());
@@ -161,6 +174,7 @@ public final class RunningNode implements AutoCloseable {
             own(storeService);
         }
         own(identity);
+        var _ = shared.catalog().objection().thenAccept(objection::complete);
         roster.follow(scheduler.troubles(), changed -> {
             network.learn(changed, self);
             store.learn(changed);

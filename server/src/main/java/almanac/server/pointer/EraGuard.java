@@ -1,9 +1,11 @@
 package almanac.server.pointer;
 
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Levels;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.FirstMembership;
@@ -54,6 +56,9 @@ final class EraGuard implements NodeIdentity.Member {
 
     /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
     Optional<Image> nextEra(Image log, Membership members, boolean forced, boolean mayLoseSwaps) {
+        if (!speaksLevelOf(log)) {
+            return Optional.empty();
+        }
         Inquest.Findings findings;
         try {
             findings = approval.approve(log.map(), forced, shown);
@@ -99,12 +104,16 @@ final class EraGuard implements NodeIdentity.Member {
             Identity identity, Membership members, Changes map, Set<String> without, long revision) {
         String key = Identity.FAMILY.key("");
         String membersKey = Membership.FAMILY.key("");
+        String levelKey = Level.FAMILY.key("");
+        Level level = Level.atColdStart(Level.FAMILY.find(map, ""), map.changes().isEmpty(), Levels.OWN);
         List<Change> changes = new ArrayList<>(map.changes());
         changes.removeIf(change -> change.key().equals(key)
                 || change.key().equals(membersKey)
+                || change.key().equals(levelKey)
                 || FirstMembership.supersedes(change.key())
                 || without.contains(change.key()));
         changes.add(new Change(membersKey, revision, Membership.FAMILY.encoder().apply(members.startedAt(revision))));
+        changes.add(new Change(levelKey, revision, Level.FAMILY.encoder().apply(level)));
         changes.add(new Change(key, revision, Identity.FAMILY.encoder().apply(identity)));
         return new Changes(revision, true, changes);
     }
@@ -116,6 +125,9 @@ final class EraGuard implements NodeIdentity.Member {
 
     /** Whether the image may replace what the disk holds, which may be the only log of another history. */
     boolean mayInstall(Image image) throws IOException {
+        if (!speaksLevelOf(image)) {
+            return false;
+        }
         Point offered = Point.of(image.map());
         Point held = diskIsOurs
                 ? null
@@ -130,6 +142,17 @@ final class EraGuard implements NodeIdentity.Member {
         objection = reason;
         obstacle = reason;
         return reason == null;
+    }
+
+    /** If not, that is its objection. */
+    private boolean speaksLevelOf(Image image) {
+        Level level = Level.FAMILY.find(image.map(), "");
+        if (level == null || Levels.OWN.has(level.number())) {
+            return true;
+        }
+        objection = Levels.OWN.objectionTo("The cluster", level.number()).orElseThrow();
+        obstacle = objection;
+        return false;
     }
 
     /** The member has begun a run from that image. */

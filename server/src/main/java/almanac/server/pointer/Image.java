@@ -5,15 +5,14 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
-import almanac.server.net.Versions;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
 record Image(Position position, Changes map, Voters voters) {
-    /** The number also keeps earlier releases from starting on records that they don't know. */
-    private static final int FORMAT_VERSION = Versions.FORMAT;
+    /** It also keeps the releases that had no levels from starting on records that they don't know. */
+    private static final int FORMAT_VERSION = 6;
 
     private static final int FIRST_FORMAT_WITH_VOTERS = 4;
 

@@ -4,7 +4,6 @@ import almanac.format.bytes.Decoder;
 import almanac.format.bytes.Encoder;
 import almanac.server.config.NodeConfig;
 import almanac.server.disk.ProofFolder;
-import almanac.server.net.Versions;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -21,6 +20,7 @@ import java.util.OptionalLong;
  */
 final class Pledge {
     static final String FILE = "pointer";
+    private static final long FORMAT_VERSION = 6;
     private static final ValueLayout.OfLong NUMBER = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
     private static final VarHandle ORDERED = NUMBER.varHandle();
     private static final int FORMAT_AT = 0;
@@ -52,7 +52,7 @@ final class Pledge {
             byte[] tail =
                     rest.list(addresses, (address, _) -> rest.text(address)).toBytes();
             return ByteBuffer.allocate(HEAD_BYTES + tail.length)
-                    .putLong(FORMAT_AT, Versions.FORMAT)
+                    .putLong(FORMAT_AT, FORMAT_VERSION)
                     .putLong(TERM_AT, term)
                     .putLong(ENTRY_TERM_AT, furthest.term())
                     .putLong(ENTRY_INDEX_AT, furthest.index())
@@ -83,7 +83,7 @@ final class Pledge {
 
     static Optional<Left> leftIn(ProofFolder proofs) throws IOException {
         return proofs.read(FILE)
-                .filter(bytes -> bytes.limit() > HEAD_BYTES && bytes.getLong(FORMAT_AT) == Versions.FORMAT)
+                .filter(bytes -> bytes.limit() > HEAD_BYTES && bytes.getLong(FORMAT_AT) == FORMAT_VERSION)
                 .map(bytes -> {
                     byte[] tail = new byte[bytes.limit() - HEAD_BYTES];
                     bytes.get(HEAD_BYTES, tail);

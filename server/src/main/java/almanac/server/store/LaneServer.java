@@ -226,7 +226,7 @@ final class LaneServer implements AutoCloseable {
                 Wire.NAMES.decode(body).forEach(name -> node.reads.verify(name, bytes -> {}));
                 yield Buffer.buffer();
             }
-            default -> throw ErrorCode.NOT_FOUND.because("no such call");
+            default -> throw ErrorCode.INVALID_REQUEST.because("no such call, or none of that version");
         };
     }
 

@@ -3,7 +3,6 @@ package almanac.server.store;
 import almanac.server.disk.Disk;
 import almanac.server.disk.ProofFolder;
 import almanac.server.disk.Seal;
-import almanac.server.net.Versions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -36,7 +35,8 @@ final class Ledger {
     private static final int ENDED_RUN = 2;
     private static final int WHOLE = 3;
     private static final int FIRST_SLOT = 4;
-    private static final long LAYOUT = (long) FIRST_SLOT << 32 | Versions.FORMAT;
+    private static final int FORMAT_VERSION = 6;
+    private static final long LAYOUT = (long) FIRST_SLOT << 32 | FORMAT_VERSION;
     private static final int LEAST_LONGS = 1 << 12;
 
     private final ProofFolder proofs;

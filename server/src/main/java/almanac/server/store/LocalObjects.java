@@ -4,11 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.core.HeapShares;
+import almanac.engine.core.Levels;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Troubles;
 import almanac.server.disk.Disk;
+import almanac.server.disk.FolderLevel;
 import almanac.server.disk.Seal;
-import almanac.server.net.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -26,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,12 +67,10 @@ final class LocalObjects implements AutoCloseable {
         this.oldLogs = oldLogs;
         catalog = new Catalog(ledger);
         recent = new RecentObjects(heap.heapBytes());
-        for (Path path : Disk.durableFiles(folder)) {
-            // Records of a newer format would look like damage, and their logs would be deleted.
-            if (path.getFileName().toString().startsWith("format-")
-                    && IntStream.rangeClosed(1, Versions.FORMAT).noneMatch(known -> path.endsWith("format-" + known))) {
-                throw new IOException(folder + " was written by a newer release; use that release");
-            }
+        Disk.sync(Disk.createFolder(folder));
+        // Records of a newer format would look like damage, and their logs would be deleted.
+        if (FolderLevel.of(folder) > Levels.OWN.highest()) {
+            throw new IOException(folder + " was written by a newer release; use that release");
         }
         lock = FileChannel.open(folder.resolve(FORMAT_AND_LOCK), CREATE, WRITE);
         if (lock.tryLock() == null) {

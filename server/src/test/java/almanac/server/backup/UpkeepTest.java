@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
+import almanac.engine.core.Levels;
 import almanac.server.config.ClusterConfig;
-import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.Closeable;
 import java.io.IOException;
@@ -183,7 +183,7 @@ class UpkeepTest {
                 write(old, 10 + old.number());
                 Path file = home.resolve("saved").resolve(old.name());
                 byte[] bytes = Files.readAllBytes(file);
-                ByteBuffer.wrap(bytes).putInt(Long.BYTES, Versions.FORMAT - 1);
+                ByteBuffer.wrap(bytes).putInt(Long.BYTES, Levels.FIRST - 1);
                 Files.write(file, bytes);
             }
             write(new Link(upgradeMillis + 2, "bbbbbbbb", 0, true), 20);

@@ -2,6 +2,7 @@ package almanac.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.core.Levels;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientResponse;
@@ -39,6 +40,22 @@ class VersionsTest {
         } finally {
             loop.close().await();
         }
+    }
+
+    @Test
+    void neighboursWorkTogetherUntilTheNewerKnowsThatTheLevelHasRisen() {
+        Versions older = new Versions(new Levels(6, 6));
+        Versions newer = new Versions(new Levels(6, 7));
+        Versions finished = new Versions(newer.levels().from(7));
+
+        assertThat(older.workWith(newer.header())).isTrue();
+        assertThat(newer.workWith(older.header())).isTrue();
+        assertThat(newer.workWith(finished.header())).isTrue();
+        assertThat(finished.workWith(newer.header())).isTrue();
+        assertThat(older.workWith(finished.header())).isFalse();
+        assertThat(finished.workWith(older.header())).isFalse();
+        assertThat(older.mismatch("Node a", finished.header())).contains("this one is too old");
+        assertThat(older.mismatch("Node a", "protocol 5, format 5")).contains("Stop all nodes");
     }
 
     private static int status(HttpClient client, RequestOptions options) {
