@@ -22,8 +22,9 @@ spec:
   replicas: 5
   serviceName: almanac
   podManagementPolicy: Parallel
-  # Three sets that each rolled by themselves would stop three nodes at once.
-  updateStrategy: {type: OnDelete}
+  # A set replaces one pod at a time, and each pod's preStop waits until others can stand in for it.
+  updateStrategy: {type: RollingUpdate}
+  minReadySeconds: 10
   selector: {matchLabels: {app: almanac, part: db}}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -33,6 +34,7 @@ spec:
     spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 630
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -45,6 +47,10 @@ spec:
             - |
               mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 1))
+          lifecycle:
+            preStop:
+              exec:
+                command: [bash, -c, 'timeout 600 almanac cluster prepare-stop --dir /data/prod node-$((${HOSTNAME##*-} + 1))']
           resources: {requests: {cpu: 2}, limits: {memory: 8Gi}}
           startupProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, periodSeconds: 5, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, timeoutSeconds: 10, failureThreshold: 6}
@@ -60,7 +66,8 @@ spec:
   replicas: 2
   serviceName: almanac
   podManagementPolicy: Parallel
-  updateStrategy: {type: OnDelete}
+  updateStrategy: {type: RollingUpdate}
+  minReadySeconds: 10
   selector: {matchLabels: {app: almanac, part: work}}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -70,6 +77,7 @@ spec:
     spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 630
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -82,6 +90,10 @@ spec:
             - |
               mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
               exec almanac node --cluster /data/prod/cluster.json --id node-$((${HOSTNAME##*-} + 6))
+          lifecycle:
+            preStop:
+              exec:
+                command: [bash, -c, 'timeout 600 almanac cluster prepare-stop --dir /data/prod node-$((${HOSTNAME##*-} + 6))']
           resources: {requests: {cpu: 8}, limits: {memory: 32Gi}}
           startupProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, periodSeconds: 5, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, timeoutSeconds: 10, failureThreshold: 6}
@@ -97,7 +109,8 @@ spec:
   replicas: 3
   serviceName: almanac
   podManagementPolicy: Parallel
-  updateStrategy: {type: OnDelete}
+  updateStrategy: {type: RollingUpdate}
+  minReadySeconds: 10
   selector: {matchLabels: {app: almanac, part: edge}}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -107,6 +120,7 @@ spec:
     spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 630
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -119,6 +133,10 @@ spec:
             - |
               mkdir -p /data/prod && tar -xzf /secret/prod.tgz -C /data/prod --no-overwrite-dir
               exec almanac node --cluster /data/prod/cluster.json --id serve-$((${HOSTNAME##*-} + 1))
+          lifecycle:
+            preStop:
+              exec:
+                command: [bash, -c, 'timeout 600 almanac cluster prepare-stop --dir /data/prod serve-$((${HOSTNAME##*-} + 1))']
           resources: {requests: {cpu: 4}, limits: {memory: 32Gi}}
           startupProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, periodSeconds: 5, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7400, scheme: HTTPS}, timeoutSeconds: 10, failureThreshold: 6}

@@ -27,7 +27,7 @@ export async function clusterPage(left) {
 }
 
 /** @param {ClusterStatus} status */
-function sections({ verdict, reasons, nodes, uploads, repair_backlog: backlog }) {
+function sections({ verdict, reasons, level, nodes, uploads, repair_backlog: backlog }) {
   const ready = nodes.filter((node) => node.ready).length;
   const lagMillis = Math.max(0, ...nodes.map((node) => node.serve?.lag_ms ?? 0));
   const tableLink = (/** @type {string} */ name) => element("a", { href: link(...name.split("/")) }, name);
@@ -45,6 +45,7 @@ function sections({ verdict, reasons, nodes, uploads, repair_backlog: backlog })
       "tiles",
       tile(verdict, "verdict", { ok: "good", degraded: "warn", down: "bad" }[verdict]),
       tile(`${ready} of ${nodes.length}`, "nodes ready", ready < nodes.length ? "bad" : "good"),
+      level !== undefined && levelTile(level, nodes),
       tile(duration(lagMillis), "worst lag", lagMillis >= STALE_MILLIS ? "bad" : ""),
       tile(number(uploads.length), "uploads running"),
       tile(number(backlog), "objects to repair", backlog > 0 ? "warn" : ""),
@@ -56,6 +57,17 @@ function sections({ verdict, reasons, nodes, uploads, repair_backlog: backlog })
     catchingUp.length > 0 && element("h2", {}, "Copies catching up"),
     catchingUp.length > 0 && plainTable(["Table", "Node", "Version", "Step"], catchingUp),
   ];
+}
+
+/**
+ * @param {number} level
+ * @param {NodeStatus[]} nodes
+ */
+function levelTile(level, nodes) {
+  const upgraded = nodes.filter((node) => node.levels?.includes(level + 1)).length;
+  return upgraded === 0
+    ? tile(`${level}`, "level")
+    : tile(`${level}`, `level, with ${upgraded} of ${nodes.length} nodes upgraded`, "warn");
 }
 
 /** @param {NodeStatus} node */

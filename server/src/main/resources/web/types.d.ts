@@ -186,6 +186,7 @@ interface NodeStatus {
   up: boolean;
   ready: boolean;
   safe_to_stop: boolean;
+  levels?: number[];
   slow?: boolean;
   free_bytes?: number;
   serve?: {
@@ -204,6 +205,7 @@ interface NodeStatus {
 interface ClusterStatus {
   verdict: "ok" | "degraded" | "down";
   reasons: string[];
+  level?: number;
   nodes: NodeStatus[];
   uploads: { upload: string; table: string; state: string; builder: string; base: number }[];
   repair_backlog: number;

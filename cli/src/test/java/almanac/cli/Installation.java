@@ -1,10 +1,13 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.terminal.Exit;
+import almanac.engine.core.Levels;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +21,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -57,6 +61,29 @@ public record Installation(Path home) {
 
     /** @param standIn gives what to use in place of each entry of this JVM's class path */
     static Installation in(Path home, UnaryOperator<Path> standIn) throws IOException {
+        return over(home, classPath().map(standIn));
+    }
+
+    /** A release that differs from this one only in its levels. */
+    static Installation speaking(Path home, Levels levels) throws IOException {
+        String name = Levels.class.getName().replace('.', '/') + ".class";
+        Path classes = home.resolve("classes");
+        Files.createDirectories(classes.resolve(name).getParent());
+        try (InputStream own = Levels.class.getResourceAsStream("/" + name)) {
+            String bytes = new String(own.readAllBytes(), ISO_8859_1);
+            assertThat(bytes).contains(Levels.OWN.text());
+            assertThat(levels.text()).hasSameSizeAs(Levels.OWN.text());
+            Files.writeString(classes.resolve(name), bytes.replace(Levels.OWN.text(), levels.text()), ISO_8859_1);
+        }
+        return over(home, Stream.concat(Stream.of(classes), classPath()));
+    }
+
+    private static Stream<Path> classPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(Path::of);
+    }
+
+    private static Installation over(Path home, Stream<Path> classPath) throws IOException {
         copyScripts(home);
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
@@ -64,10 +91,7 @@ public record Installation(Path home) {
         manifest.getMainAttributes()
                 .put(
                         Attributes.Name.CLASS_PATH,
-                        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                                .map(entry ->
-                                        standIn.apply(Path.of(entry)).toUri().toString())
-                                .collect(Collectors.joining(" ")));
+                        classPath.map(entry -> entry.toUri().toString()).collect(Collectors.joining(" ")));
         new JarOutputStream(Files.newOutputStream(home.resolve("lib/almanac-cli.jar")), manifest).close();
         return new Installation(home);
     }

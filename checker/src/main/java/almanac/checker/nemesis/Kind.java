@@ -64,6 +64,8 @@ public enum Kind {
     STOP_UNDER_FAULT,
     ROLLING_RESTART,
     RESTART_UNDER_FAULTS,
+    UPGRADE,
+    UPGRADE_UNDER_FAULTS,
     LOSE_ZONE,
     LOSE_POINTER,
     LOSE_STORE,
@@ -77,9 +79,9 @@ public enum Kind {
     RECOVER,
     INTERRUPTED_RECOVER;
 
-    /** A round of all kinds, in which the quick ones come more often. */
+    /** A round of all kinds that one release is enough for, in which the quick ones come more often. */
     public static final List<Kind> ROUND = Stream.of(
-                    List.of(values()),
+                    Stream.of(values()).filter(kind -> !kind.needsNextRelease()).toList(),
                     List.of(KILL, KILL, KILL, PAUSE, PAUSE, PAUSE, PAUSE, EMPTY, EMPTY, ROLL_BACK, ROLL_BACK),
                     List.of(FLIP, DAMAGE_COPY, KILL_AT_COMMIT, KILL_AT_COMMIT, STOP, STOP))
             .flatMap(List::stream)
@@ -108,6 +110,10 @@ public enum Kind {
         return compareTo(STREAM_KILL_BUILDERS) >= 0 && compareTo(STREAM_DAMAGE_BUILDER) <= 0;
     }
 
+    private boolean needsNextRelease() {
+        return this == UPGRADE || this == UPGRADE_UNDER_FAULTS;
+    }
+
     boolean erases() {
         return this == PURGE || this == DELETE_TENANT;
     }
@@ -122,6 +128,7 @@ public enum Kind {
                 !local.cluster().withRole("store").isEmpty();
             case GROW_STORES, SHRINK_STORES ->
                 local.cluster().nodes().stream().anyMatch(node -> node.roles().equals(List.of("store")));
+            case UPGRADE, UPGRADE_UNDER_FAULTS -> Upgrade.nextRelease().isPresent();
             case LOSE_ZONE -> !local.cluster().nodes().getFirst().zone().isEmpty();
             case BACKUP_UNDER_WRONG_CLOCK -> Backups.fakeTime().isPresent();
             case S3_DOWN, S3_FROZEN, S3_CUTS, S3_THROTTLED -> local.s3().isPresent();

@@ -29,7 +29,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
-    private final Path almanac;
     private final Path folder;
     private final Path home;
     private final List<String> options;
@@ -39,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable S3Relay s3;
     private final AtomicInteger commands = new AtomicInteger();
     private volatile Cluster cluster;
+    private Path almanac;
     private int recoveries;
 
     public enum Layout {
@@ -104,6 +104,18 @@ public final class LocalCluster implements AutoCloseable {
 
     private Path file() {
         return home.resolve("cluster.json");
+    }
+
+    /** Has that release run the commands and the nodes that start from now on, and returns the one before. */
+    Path install(Path release) {
+        Path before = almanac;
+        almanac = release;
+        return before;
+    }
+
+    /** 0 if the status doesn't say. */
+    int level() {
+        return status().json().path("level").asInt(0);
     }
 
     Path backups() {

@@ -36,6 +36,7 @@ final class Operator {
             case STOP_UNDER_FAULT -> new Stops(scene).stopUnderFault();
             case ROLLING_RESTART -> scene.command(kind.label(), local.cluster().nodes(), "cluster", "restart");
             case RESTART_UNDER_FAULTS -> new Stops(scene).restartUnderFaults();
+            case UPGRADE, UPGRADE_UNDER_FAULTS -> new Upgrade(scene, kind).run();
             case LOSE_ZONE -> new LostZone(scene).run();
             case LOSE_POINTER -> new LostNode(scene, "pointer").run();
             case LOSE_STORE -> new LostNode(scene, "store").run();

@@ -84,7 +84,7 @@ final class Stops {
     }
 
     /** The command may give up. {@code up} must then make the cluster ready. */
-    private void underFaults(String label, int mostGapMillis, Supplier<Node> victims, String... words)
+    void underFaults(String label, int mostGapMillis, Supplier<Node> victims, String... words)
             throws IOException, InterruptedException {
         long start = scene.nowMicros();
         Command command = local.begin(words);
@@ -107,13 +107,13 @@ final class Stops {
         return local.pointerLeader().orElseGet(() -> scene.oneOf("pointer"));
     }
 
-    private Node anyNode() {
+    Node anyNode() {
         return scene.random().nextInt(5) == 0
                 ? leader()
                 : scene.oneOf("pointer", "store", "commit", "commit", "build", "serve", "serve");
     }
 
-    private void killOrPause(Node node) throws IOException, InterruptedException {
+    void killOrPause(Node node) throws IOException, InterruptedException {
         new Faults(scene).make(scene.pick(List.of(Kind.KILL, Kind.PAUSE)), List.of(node));
     }
 

@@ -20,6 +20,7 @@ final class Outages {
     /** A table with fewer edits than this a second can't show a stall. */
     private static final long BUSY_EDITS = 2;
 
+    private static final String UPGRADE = "upgrade";
     private static final String LOST_ZONE = "lose-zone";
 
     /** Faults that leave a copy of every table, and no reason to turn a lookup away. */
@@ -45,7 +46,7 @@ final class Outages {
     private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");
 
     /** Nodes stop one at a time, each when it is safe to stop. */
-    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart", "add-pointer", "remove-pointer");
+    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart", UPGRADE, "add-pointer", "remove-pointer");
 
     private static final String FILLING_DISKS = "filling-disks";
 
@@ -73,6 +74,9 @@ final class Outages {
             checkLookups(fault, during, moving, report);
             if (PLANNED_STOPS.contains(fault.kind()) || MOVE_COPIES.contains(fault.kind())) {
                 checkPlannedChange(fault, during, report);
+            }
+            if (fault.kind().equals(UPGRADE)) {
+                checkLibrary(fault, during, report);
             }
             if (fault.kind().equals(LOST_ZONE)) {
                 checkWritesGoOn(fault, during, report);
@@ -152,6 +156,16 @@ final class Outages {
                         && !fault.nodes().contains(call.node())) {
                     report.check(Promise.PLANNED_STOPS, call.status() < 500, () -> fault + ": " + call);
                 }
+            }
+        }
+    }
+
+    /** Every call of the client library gets its answer, be it a write or an export. Only its exceptions name their class. */
+    private static void checkLibrary(Fault fault, List<Call> during, Report report) {
+        for (Call call : during) {
+            if (call.reply().path("copy").asString("").equals("client")
+                    || call.reply().at("/error/message").asString("").startsWith("almanac.client.")) {
+                report.check(Promise.PLANNED_STOPS, call.settled(), () -> fault + ": " + call);
             }
         }
     }

@@ -128,6 +128,11 @@ public final class Workload implements AutoCloseable {
         startLoad();
     }
 
+    /** It has a tenant of its own, and runs until it is closed. */
+    public SteadyClient startSteadyClient() {
+        return new SteadyClient(connect(cluster.get(), cluster.get().adminToken()), "steady-" + recorder.nowMicros());
+    }
+
     /** Notes the latest writes, for {@link #resume}. */
     public void rememberWrites() {
         tables.forEach(table -> table.writes().remember());

@@ -39,6 +39,9 @@ final class Cluster {
     /** Null unless the members are in the map, with pointer and store nodes among them. */
     Fleet fleet;
 
+    /** Null unless the nodes play several releases. */
+    Upgrader upgrader;
+
     /** Returns once all nodes are ready. */
     Cluster(Life outside, Settings settings, int rowsPerChunk) {
         this(outside, settings, rowsPerChunk, MEMBERS);

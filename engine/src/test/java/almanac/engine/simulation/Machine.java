@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.Engine;
 import almanac.engine.cluster.Member;
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Levels;
 import almanac.engine.core.Role;
 import almanac.engine.follow.Followers;
 import almanac.engine.node.Node;
@@ -37,6 +38,7 @@ final class Machine {
     /** A process takes it in when it starts. */
     int mostAwake = Integer.MAX_VALUE;
 
+    Levels levels = Levels.OWN;
     long fileMemoryBytes = Long.MAX_VALUE;
 
     long budgetBytes = BUDGET_BYTES;
@@ -84,6 +86,9 @@ final class Machine {
         engine = new Engine(node, "admin", budgetBytes, parser, disk, proof);
         if (cluster.fleet != null) {
             cluster.fleet.enrol(this, node);
+        }
+        if (cluster.upgrader != null) {
+            cluster.upgrader.enrol(this, node);
         }
         engine.start();
         followers = null;

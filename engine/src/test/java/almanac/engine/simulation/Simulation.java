@@ -15,6 +15,7 @@ final class Simulation {
     private final Workload work;
     private boolean stopping;
     private int clientsAtWork;
+    private Runnable onceCalm = () -> {};
 
     private Simulation(
             Life outside,
@@ -49,6 +50,17 @@ final class Simulation {
         World.run(seed, outside -> {
             Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 2 == 1, false, tally);
             story.keepBusy(1, 1000, new Purger(story.work)::step);
+            story.play();
+        });
+    }
+
+    /** Such a story in which the nodes go back and forth between two releases, until the level is raised. */
+    static void runWithUpgrade(long seed, Map<String, Integer> tally) {
+        World.run(seed, outside -> {
+            Simulation story = new Simulation(outside, true, seed % 3 == 0, seed % 5 == 2, false, tally);
+            Upgrader upgrader = new Upgrader(story.work);
+            story.keepBusy(1, 1200, upgrader::step);
+            story.onceCalm = upgrader::finish;
             story.play();
         });
     }
@@ -113,6 +125,7 @@ final class Simulation {
         stopping = true;
         work.client.isDone = true;
         cluster.within(60_000, "every write gets its answer", () -> clientsAtWork == 0);
+        onceCalm.run();
         followers.forEach(Following::finish);
         new Aftermath(cluster, work.auditor).check();
         work.lastChecks.forEach(Runnable::run);

@@ -65,6 +65,22 @@ class SimulationTest {
     }
 
     @Test
+    void promisesHoldWhileTheLevelIsRaised() {
+        Map<String, Integer> tally = new TreeMap<>();
+        Seeds.fixed(0, 7)
+                .andFresh(2)
+                .playUntilMet(
+                        tally,
+                        seed -> Simulation.runWithUpgrade(seed, tally),
+                        "raise upgrade_unfinished",
+                        "feature upgrade_unfinished",
+                        "feature ok",
+                        "older release stopped",
+                        "upload across the rise",
+                        "upload at level " + Upgrader.NEW);
+    }
+
+    @Test
     void promisesHoldWhereFeedsMeet() {
         Map<String, Integer> tally = new TreeMap<>();
         Seeds.fixed(0, 3)

@@ -3,6 +3,7 @@ package almanac.server.backup;
 import almanac.engine.catalog.LastBackup;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.ClusterConfig;
+import almanac.server.identity.Refusal;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.s3.ObjectStores;
@@ -82,7 +83,7 @@ public final class Follower {
         this.listener = listener;
     }
 
-    /** Goes on until it is interrupted. It fails only before its first point. */
+    /** Goes on until it is interrupted. It fails only before its first point, or once the cluster has left this release's levels. */
     public static void follow(ClusterConfig cluster, Target into, int hours, Tally tally, Listener listener)
             throws IOException, InterruptedException {
         BackupFolder folder = into.toWrite();
@@ -106,7 +107,7 @@ public final class Follower {
                 }
                 isBehind = false;
             } catch (IOException | RuntimeException e) {
-                if (chain == null && !(e instanceof BackupException.Ousted)) {
+                if (e instanceof Refusal.OfRelease || (chain == null && !(e instanceof BackupException.Ousted))) {
                     throw e;
                 }
                 isBehind = true;

@@ -3,8 +3,17 @@ package almanac.server.identity;
 import org.jspecify.annotations.Nullable;
 
 /** Something that only the operator can put right. The message names the cause and the cure. */
-public final class Refusal extends RuntimeException {
+public sealed class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1L;
+
+    /** This process can't work at the cluster's level, however long it waits. */
+    public static final class OfRelease extends Refusal {
+        private static final long serialVersionUID = 1L;
+
+        public OfRelease(String message) {
+            super(message);
+        }
+    }
 
     public Refusal(String message) {
         super(message, null, false, false);

@@ -43,6 +43,7 @@ public final class Witnesses {
     private final PeerNetwork network;
     private final Context context;
     private final HttpClient client;
+    private volatile boolean hasMetOtherRelease;
 
     public Witnesses(PeerNetwork network, Vertx loop) {
         this.network = network;
@@ -63,6 +64,11 @@ public final class Witnesses {
                         .map(CompletableFuture::join)
                         .filter(Objects::nonNull)
                         .toList());
+    }
+
+    /** Whether a node has turned a call away for its {@link Versions}. */
+    public boolean hasMetOtherRelease() {
+        return hasMetOtherRelease;
     }
 
     private static Testimony objectionOf(NodeConfig node, Throwable refusal) {
@@ -115,10 +121,11 @@ public final class Witnesses {
                     ? response.body().map(body -> Cbor.decode(body.getBytes(), 0, Testimony.class))
                     : Future.failedFuture(response.statusMessage());
         }
-        return Future.failedFuture(new Refusal(
-                network.versions().workWith(versions)
-                        ? "Node " + node.id()
-                                + " has another cluster.secret, or another node has its address. Give every node the same files"
-                        : network.versions().mismatch("Node " + node.id(), versions)));
+        if (!network.versions().workWith(versions)) {
+            hasMetOtherRelease = true;
+            return Future.failedFuture(new Refusal(network.versions().mismatch("Node " + node.id(), versions)));
+        }
+        return Future.failedFuture(new Refusal("Node " + node.id()
+                + " has another cluster.secret, or another node has its address. Give every node the same files"));
     }
 }
