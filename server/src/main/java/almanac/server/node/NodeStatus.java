@@ -354,6 +354,7 @@ final class NodeStatus {
         status.put("state", upload.progress().state().name().toLowerCase(Locale.ROOT));
         status.put("builder", upload.progress().builder());
         status.put("base", upload.base());
+        status.put("level", upload.level());
         return status;
     }
 
