@@ -17,10 +17,12 @@ import almanac.server.disk.FolderLevel;
 import almanac.server.pointer.PointerService;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeTest {
     private static final int OLD = Levels.OWN.highest();
     private static final int NEW = OLD + 1;
+
+    /** Leaves the processors to the nodes that start. */
+    private static final Duration EDIT_PAUSE = Duration.ofMillis(100);
 
     private Installation older;
     private Installation newer;
@@ -43,7 +48,8 @@ class UpgradeTest {
         newer = Installation.speaking(home.resolve("newer"), new Levels(OLD, NEW));
         tooNew = Installation.speaking(home.resolve("newest"), new Levels(NEW, NEW + 1));
         dir = " --dir " + home.resolve("data");
-        older.ok("cluster init --port " + FreePorts.find() + dir + " 127.0.0.1=pointer,store,commit,build,serve".repeat(3));
+        older.ok("cluster init --port " + FreePorts.find() + dir
+                + " 127.0.0.1=pointer,store,commit,build,serve".repeat(3));
         cluster = LocalCluster.open(home.resolve("data"));
         ClusterConfig config = cluster.config();
         config.nodes().forEach(node -> PointerService.format(config, node));
@@ -64,7 +70,8 @@ class UpgradeTest {
 
             interruptTheUpgradeAndGoBack();
             newer.ok("cluster upgrade" + dir);
-            assertThat(newer.ok("cluster upgrade --json" + dir).json().path("restarted")).isEmpty();
+            assertThat(newer.ok("cluster upgrade --json" + dir).json().path("restarted"))
+                    .isEmpty();
             assertLevels(OLD, List.of(OLD, NEW));
             newer.ok("cluster upgrade --finish" + dir);
             assertLevels(NEW, List.of(OLD, NEW));
@@ -93,22 +100,28 @@ class UpgradeTest {
             table.put("count", Map.of("v", value));
             assertThat(table.lookup(List.of("count"), 0).json().at("/rows/0/v").asString())
                     .isEqualTo(value);
+            LockSupport.parkNanos(EDIT_PAUSE.toNanos());
         } while (!isDone.get());
         return count;
     }
 
     private void interruptTheUpgradeAndGoBack() throws Exception {
         assertLevels(OLD, Levels.OWN.list());
-        assertThat(tooNew.run("cluster upgrade" + dir).expect(Exit.FAILED).err()).contains("too new");
+        assertThat(tooNew.run("cluster upgrade" + dir).expect(Exit.FAILED).err())
+                .contains("too new");
         assertThat(startByHand(tooNew, "node-1")).contains("too new");
         cluster.start("node-1");
 
         Installation.Running interrupted = newer.start("cluster upgrade" + dir);
-        Installation.await("it stops a second node", () -> !interrupted.process().isAlive()
-                || Files.readString(interrupted.err()).split("Stopping", -1).length > 2);
+        Installation.await(
+                "it stops a second node",
+                () -> !interrupted.process().isAlive()
+                        || Files.readString(interrupted.err()).split("Stopping", -1).length > 2);
         interrupted.process().destroyForcibly().waitFor();
 
-        assertThat(newer.run("cluster upgrade --finish" + dir).expect(Exit.FAILED).err())
+        assertThat(newer.run("cluster upgrade --finish" + dir)
+                        .expect(Exit.FAILED)
+                        .err())
                 .contains("don't speak level " + NEW);
         older.ok("cluster upgrade" + dir);
         assertLevels(OLD, Levels.OWN.list());
@@ -118,7 +131,7 @@ class UpgradeTest {
         older.ok("backup saved --verify");
         newer.ok("backup " + home.resolve("later") + dir);
         Installation.Result refused = older.run("recover " + home.resolve("later") + " --dir recovered");
-        assertThat(refused.expect(Exit.FAILED).err()).contains("is of level " + NEW);
+        assertThat(refused.expect(Exit.FAILED).err()).contains("of a later release");
     }
 
     private void assertNoWayBack() throws Exception {
@@ -136,7 +149,8 @@ class UpgradeTest {
     private String startByHand(Installation release, String id) throws Exception {
         newer.ok("cluster prepare-stop " + id + dir);
         cluster.stop(List.of(cluster.config().node(id)));
-        return release.run("node --id " + id + " --cluster " + cluster.config().folder().resolve(ClusterConfig.FILE))
+        return release.run("node --id " + id + " --cluster "
+                        + cluster.config().folder().resolve(ClusterConfig.FILE))
                 .expect(Exit.FAILED)
                 .err();
     }
@@ -145,7 +159,13 @@ class UpgradeTest {
         Installation.await(
                 "the status has level " + level,
                 () -> admin.status().path("level").asInt(0) == level);
-        assertThat(admin.status().path("nodes").valueStream().map(node -> node.path("levels").valueStream().map(each -> each.asInt(0)).toList()))
+        assertThat(admin.status()
+                        .path("nodes")
+                        .valueStream()
+                        .map(node -> node.path("levels")
+                                .valueStream()
+                                .map(each -> each.asInt(0))
+                                .toList()))
                 .hasSize(3)
                 .containsOnly(ofEachNode);
     }

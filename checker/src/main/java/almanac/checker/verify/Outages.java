@@ -46,7 +46,8 @@ final class Outages {
     private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");
 
     /** Nodes stop one at a time, each when it is safe to stop. */
-    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart", UPGRADE, "add-pointer", "remove-pointer");
+    private static final Set<String> PLANNED_STOPS =
+            Set.of("stop", "rolling-restart", UPGRADE, "add-pointer", "remove-pointer");
 
     private static final String FILLING_DISKS = "filling-disks";
 

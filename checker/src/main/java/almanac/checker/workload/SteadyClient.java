@@ -51,7 +51,8 @@ public final class SteadyClient implements AutoCloseable {
 
     public void sendPart() {
         parts++;
-        uploads.forEach(upload -> attempt(() -> upload.putPart(parts, Csv.of("k,v\npart" + parts + "," + parts + "\n"))));
+        uploads.forEach(
+                upload -> attempt(() -> upload.putPart(parts, Csv.of("k,v\npart" + parts + "," + parts + "\n"))));
     }
 
     /** Each table must then have all its parts, and the row that was edited meanwhile. */
@@ -68,7 +69,9 @@ public final class SteadyClient implements AutoCloseable {
     /** How the edits have gone since the last call. */
     public String takePace() {
         return "%d edits, of which the longest took %d ms"
-                .formatted(edits.getAndSet(0), Duration.ofNanos(longestNanos.getAndSet(0)).toMillis());
+                .formatted(
+                        edits.getAndSet(0),
+                        Duration.ofNanos(longestNanos.getAndSet(0)).toMillis());
     }
 
     /** The calls that failed, and the wrong answers. */
@@ -92,7 +95,10 @@ public final class SteadyClient implements AutoCloseable {
 
     private void expect(Table table, String key, @Nullable String value) {
         attempt(() -> {
-            String found = lookups.get(table.name(), key).row(0).map(row -> row.get("v")).orElse(null);
+            String found = lookups.get(table.name(), key)
+                    .row(0)
+                    .map(row -> row.get("v"))
+                    .orElse(null);
             if (!Objects.equals(found, value)) {
                 failures.add("%s has %s for %s, and not %s".formatted(table.name(), found, key, value));
             }

@@ -226,7 +226,9 @@ public final class MemberChanges implements AutoCloseable {
         ClusterConfig cluster = inService();
         nameThoseAway("the new cluster.secret");
         new Rotation(cluster, machines, log, _ -> {})
-                .run(cluster.secretFile(), now -> new RollingRestart(machines, now, calls, force, Scope.CHANGED).roll(cluster));
+                .run(
+                        cluster.secretFile(),
+                        now -> new RollingRestart(machines, now, calls, force, Scope.CHANGED).roll(cluster));
     }
 
     private void nameThoseAway(String lacked) {

@@ -171,7 +171,8 @@ final class MembershipCommands {
     static final class Upgrade extends Change {
         @Option(
                 names = "--finish",
-                description = "Instead, raise the cluster's level. That turns new features on, and closes the way back.")
+                description =
+                        "Instead, raise the cluster's level. That turns new features on, and closes the way back.")
         boolean finish;
 
         @Override

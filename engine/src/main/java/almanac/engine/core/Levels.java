@@ -58,7 +58,8 @@ public record Levels(int lowest, int highest) {
                 ? "too old. The upgrade was finished, so run the newer release. Only a backup from before leads back"
                 : "too new. First upgrade to a release that speaks levels %d and %d, and run `almanac cluster upgrade --finish`"
                         .formatted(level, level + 1);
-        return Optional.of("%s is at level %d, and this release speaks %s, so it is %s".formatted(what, level, this, cure));
+        return Optional.of(
+                "%s is at level %d, and this release speaks %s, so it is %s".formatted(what, level, this, cure));
     }
 
     @Override

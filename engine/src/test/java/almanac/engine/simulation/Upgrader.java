@@ -63,7 +63,9 @@ final class Upgrader {
             assertThat(reason).contains("too old");
             count("older release stopped");
             cluster.outside.after(1000 * work.dice.spread(1000), () -> {
-                assertThat(node.catalog().revision()).as("the older release's mirror").isLessThan(raisedAtRevision);
+                assertThat(node.catalog().revision())
+                        .as("the older release's mirror")
+                        .isLessThan(raisedAtRevision);
                 machine.levels = NEWER;
                 if (machine.life == life) {
                     install(machine, NEWER);
@@ -73,8 +75,9 @@ final class Upgrader {
     }
 
     void step() {
-        List<Machine> older =
-                cluster.machines.stream().filter(each -> each.levels.equals(OLDER)).toList();
+        List<Machine> older = cluster.machines.stream()
+                .filter(each -> each.levels.equals(OLDER))
+                .toList();
         if (!older.isEmpty() && work.dice.chance(0.85)) {
             install(work.dice.among(older), NEWER);
         } else if (work.dice.chance(0.3)) {

@@ -25,15 +25,19 @@ public final class Preflight {
 
     /** Spares the wait for a map that won't come, as from nodes of another release. */
     static void requireWilling(List<NodeConfig> nodes, PeerNetwork network) {
-        ask(network, witnesses -> witnesses.askAll(nodes).thenAccept(words -> {
-            Optional<String> objection = words.stream()
-                    .map(Testimony::objection)
-                    .filter(Objects::nonNull)
-                    .findFirst();
-            if (objection.isPresent() && words.stream().noneMatch(Testimony::following)) {
-                throw witnesses.hasMetOtherRelease() ? new Refusal.OfRelease(objection.get()) : new Refusal(objection.get());
-            }
-        }));
+        ask(
+                network,
+                witnesses -> witnesses.askAll(nodes).thenAccept(words -> {
+                    Optional<String> objection = words.stream()
+                            .map(Testimony::objection)
+                            .filter(Objects::nonNull)
+                            .findFirst();
+                    if (objection.isPresent() && words.stream().noneMatch(Testimony::following)) {
+                        throw witnesses.hasMetOtherRelease()
+                                ? new Refusal.OfRelease(objection.get())
+                                : new Refusal(objection.get());
+                    }
+                }));
     }
 
     static void requireSpoken(Level level) {

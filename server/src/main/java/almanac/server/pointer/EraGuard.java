@@ -105,7 +105,8 @@ final class EraGuard implements NodeIdentity.Member {
         String key = Identity.FAMILY.key("");
         String membersKey = Membership.FAMILY.key("");
         String levelKey = Level.FAMILY.key("");
-        Level level = Level.atColdStart(Level.FAMILY.find(map, ""), map.changes().isEmpty(), Levels.OWN);
+        Level level =
+                Level.atColdStart(Level.FAMILY.find(map, ""), map.changes().isEmpty(), Levels.OWN);
         List<Change> changes = new ArrayList<>(map.changes());
         changes.removeIf(change -> change.key().equals(key)
                 || change.key().equals(membersKey)
