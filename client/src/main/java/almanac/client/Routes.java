@@ -184,7 +184,7 @@ final class Routes implements AutoCloseable {
         refreshedAtNanos = System.nanoTime();
         List<TableName> asked = List.copyOf(doubts);
         Placement placement = almanac.placementSince(revision);
-        learnNodes(placement.nodes());
+        learnNodes(placement.nodesOnSideOf(zone));
         Map<TableName, List<String>> changed = placement.tables();
         if (revision == 0) {
             routes.keySet().retainAll(changed.keySet());
@@ -208,7 +208,7 @@ final class Routes implements AutoCloseable {
         List<String> holders;
         try {
             Placement placement = almanac.placement(table);
-            learnNodes(placement.nodes());
+            learnNodes(placement.nodesOnSideOf(zone));
             holders = placement.tables().getOrDefault(table, List.of());
         } catch (RefusedException unreadable) {
             holders = List.of();

@@ -1,5 +1,6 @@
 package almanac.engine;
 
+import almanac.engine.storage.Gateways;
 import almanac.engine.admit.Admission;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
@@ -109,15 +110,18 @@ public final class Engine {
         this.node = node;
         this.disk = disk;
         residences = new Residences(node.scheduler(), disk.memory());
+        Gateways gateways = new Gateways(node.scheduler(), node.calls(), node.members());
         OpenFiles openFiles = new OpenFiles(
                 node.scheduler(),
                 node.files(),
                 disk,
                 residences,
+gateways,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
         rowSets = new OpenRowSets(
-                node.scheduler(), disk, residences, node.store(), set -> reloadCopiesWith(Set.of(), set));
+                node.scheduler(), disk, residences, node.store(), gateways, set -> reloadCopiesWith(Set.of(), set));
+        gateways.start(openFiles, rowSets);
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         admission = new Admission(node.scheduler(), budget);
@@ -141,7 +145,7 @@ public final class Engine {
         committer = node.members().with(Role.COMMIT).contains(node.id())
                 ? new Committer(node, history, budget, quotas)
                 : null;
-        resumption = new Resumption(node, revocations, budget, proof);
+        resumption = new Resumption(node, revocations, budget, proof, disk);
         copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         elders = new Elders(node, tokens, revocations, resumption);
@@ -168,9 +172,9 @@ public final class Engine {
                 node.files(),
                 openFiles,
                 rowSets,
-                new LateRoutes(node.id(), node.holders(), node.members()::isLive, scheduler::random),
+                new LateRoutes(node.id(), node.holders(), node.members(), scheduler::random),
                 new CopyRanges(scheduler, node.workspace(), openFiles),
-                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets),
+                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets, node.members().sides(), node.catalog()),
                 node.fileRows());
         return new Copies(
                 node.id(),
@@ -273,9 +277,9 @@ public final class Engine {
         return fitness.isWarmingUp();
     }
 
-    /** Whether the node has caught up since its start, and is not stopping. Any thread, like all the accessors. */
+    /** Whether the node has caught up since its start, or answers through a cut of its remote zone, and is not stopping. Any thread, like all the accessors. */
     public boolean isReady() {
-        return !leaving && node.catalog().hasSynced() && hasLoadedCopies();
+        return !leaving && fitness.hasStarted() && hasLoadedCopies();
     }
 
     private boolean hasLoadedCopies() {

@@ -30,16 +30,22 @@ final class Fitness implements Members.Self {
         this.hasLoaded = hasLoaded;
     }
 
+    /** Any thread. */
     @Override
     public boolean hasStarted() {
-        return node.catalog().hasSynced();
+        return node.catalog().hasSynced() || answersInACut();
+    }
+
+    /** The nodes of a remote zone go on working together while home is out of reach. */
+    private boolean answersInACut() {
+        return node.members().sides().isRemote() && node.catalog().servesLookups();
     }
 
     @Override
     public int percentage() {
         if (!node.catalog().isFollowing()) {
             fitSinceMillis = null;
-            return 0;
+            return answersInACut() ? Math.min(mostPercentage, Members.CUT_OFF) : 0;
         }
         if (node.catalog().silentMillis() > CUT_OFF_MILLIS
                 || (savesFiles() && !node.store().seemsWritable())) {

@@ -342,7 +342,7 @@ public final class Tables {
         if (table.snapshot().edits().isEmpty()) {
             return new Counted(table, table.base().file().rows());
         }
-        for (String holder : node.members().liveFirst(node.holders().all(name))) {
+        for (String holder : node.members().liveFirst(node.holders().onOwnSide(name))) {
             try {
                 Census.Ask ask = new Census.Ask(name, table.version(), ASK_MILLIS, Census.Depth.ROWS);
                 Census.Report report = node.members().call(holder, ask, 60_000);

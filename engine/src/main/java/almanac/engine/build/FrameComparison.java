@@ -1,5 +1,6 @@
 package almanac.engine.build;
 
+import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -113,20 +114,22 @@ final class FrameComparison {
         List<Sharding.Team> teams =
                 node.holders().sharding(name, previous.shards()).teams();
         List<Share> shares = new ArrayList<>();
+Sides sides = node.members().sides();
         for (Sharding.Team team : teams) {
             List<String> live = team.holders().stream()
                     .filter(node.members()::isLive)
-                    .sorted(Comparator.comparing(node.members()::isSlow))
+                    .sorted(Comparator.comparing(node.members()::isSlow).thenComparing(sides.nearFirst()))
                     .toList();
-            long prompt = live.stream()
-                    .filter(holder -> !node.members().isSlow(holder))
+            // The frames cross to another zone only if this one has no holder that is prompt.
+            int prompt = (int) live.stream()
+                    .filter(holder -> !node.members().isSlow(holder) && sides.distanceTo(holder) == sides.distanceTo(live.getFirst()))
                     .count();
             List<Integer> stripes =
                     StripeSet.ofShards(team.shards(), previous.shards()).shards(Stripes.COUNT);
             int count = Math.clamp(prompt, 1, Math.ceilDiv(PARTS, teams.size()));
             for (int part = 0; part < count; part++) {
                 List<String> holders = new ArrayList<>(live);
-                Collections.rotate(holders, -part);
+                Collections.rotate(holders.subList(0, prompt), -part);
                 shares.add(new Share(
                         StripeSet.ofShards(
                                 stripes.subList(stripes.size() * part / count, stripes.size() * (part + 1) / count),

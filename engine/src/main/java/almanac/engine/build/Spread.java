@@ -72,10 +72,6 @@ final class Spread {
     private final List<Piece> pieces = new ArrayList<>();
     private final Map<String, Holder> holders = new TreeMap<>();
 
-    Spread(Predicate<String> isLive) {
-        this(isLive, LateRoutes.FEW_COPIES);
-    }
-
     /** If no more nodes than {@code mostFromStore} want a file, they all fetch it from the store. */
     Spread(Predicate<String> isLive, int mostFromStore) {
         this.mostFromStore = mostFromStore;

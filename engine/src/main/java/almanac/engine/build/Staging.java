@@ -1,5 +1,6 @@
 package almanac.engine.build;
 
+import almanac.engine.copy.LateRoutes;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.copy.StagedFiles.Index;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * Has a table's copies fetch large files before the swap that brings them in. It is only a prefetch: a copy that misses
- * it fetches the files afterwards, so nothing waits long for one that is down or stuck.
+ * it fetches the files afterwards, so nothing waits long for one that is down or stuck, nor at all for one in a remote zone.
  */
 public final class Staging {
     private static final long STALL_MILLIS = 10_000;
@@ -45,15 +46,21 @@ public final class Staging {
         int whileArriving(long bytesHere);
     }
 
+    private record Team(String zone, StripeSet share) {}
+
     private final Node node;
     private final TableName table;
     private final PointerStore.Condition guard;
     private final Shards likely;
     private final Set<FileRef> sent = new LinkedHashSet<>();
-    private final Spread whole;
+
+    /** By zone, since a file is passed on only within one. */
+    private final Map<String, Spread> whole = new LinkedHashMap<>();
 
     /** For each share of a file in shards. The store sends an excerpt once, and the nodes with that share pass it on. */
-    private final Map<StripeSet, Spread> teams = new LinkedHashMap<>();
+    private final Map<Team, Spread> teams = new LinkedHashMap<>();
+
+    private final RemoteStaging remote;
 
     private final Signal ended = new Signal();
     private long seed;
@@ -83,7 +90,7 @@ public final class Staging {
         this.node = node;
         this.table = table;
         this.guard = guard;
-        this.whole = new Spread(this::isAwaited);
+        this.remote = new RemoteStaging(node);
     }
 
     /** About how much text the upload will have. Without that, a new table is staged again whenever it outgrows its shards. */
@@ -122,6 +129,7 @@ public final class Staging {
             add(shards == 1 ? set.files() : List.copyOf(offered));
             await();
         }
+        remote.send(node.holders().onAllSides(table, set.shards()).holders(), holder -> new Index(table, guard, seed, set, node.holders().stripesOf(table, holder, set.shards())));
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
         long startMillis = node.nowMillis();
         Map<String, StripeSet> asked = new HashMap<>();
@@ -169,12 +177,15 @@ public final class Staging {
             if (file.address() instanceof Address.Stored && sent.add(file)) {
                 bytes += file.length();
                 if (!file.isRowFile()) {
-                    whole.add(file, node.holders().all(table));
+                    addWhole(file, node.holders().onOwnSide(table));
                 } else if (shards == 1) {
-                    whole.add(file, node.holders().sharding(table, 1).holders());
+                    addWhole(file, node.holders().sharding(table, 1).holders());
                 } else {
                     addToTeams(file);
                 }
+                remote.send(
+                        file.isRowFile() ? node.holders().onAllSides(table, shards).holders() : node.holders().all(table),
+                        holder -> new Stage(table, guard, seed, file, stripesOf(file, holder), MappedFiles.Route.STORE));
             }
         }
         dispatch();
@@ -195,19 +206,29 @@ public final class Staging {
         return (long) (offeredCopyBytes * Math.max(1, (double) expectedBytes / offeredBytes));
     }
 
+    private void addWhole(FileRef file, List<String> holders) {
+        holders.stream()
+                .collect(Collectors.groupingBy(node.members()::zoneOf, LinkedHashMap::new, Collectors.toList()))
+                .forEach((zone, there) -> whole.computeIfAbsent(zone, _ -> new Spread(this::isAwaited, LateRoutes.fewCopiesIn(zone, node.members()))).add(file, there));
+    }
+
+    private StripeSet stripesOf(FileRef file, String holder) {
+        return file.isRowFile() ? node.holders().stripesOf(table, holder, shards) : StripeSet.ALL;
+    }
+
     private void addToTeams(FileRef file) {
         Sharding sharding = node.holders().sharding(table, shards);
         sharding.holders().stream()
                 .collect(Collectors.groupingBy(
-                        holder -> StripeSet.ofShards(sharding.shardsOf(holder), shards),
+                        holder -> new Team(node.members().zoneOf(holder), StripeSet.ofShards(sharding.shardsOf(holder), shards)),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .forEach((share, holders) -> teams.computeIfAbsent(share, _ -> new Spread(this::isAwaited, 1))
+                .forEach((team, holders) -> teams.computeIfAbsent(team, _ -> new Spread(this::isAwaited, 1))
                         .add(file, holders));
     }
 
     private List<Spread> spreads() {
-        return Stream.concat(Stream.of(whole), teams.values().stream()).toList();
+        return Stream.concat(whole.values().stream(), teams.values().stream()).toList();
     }
 
     /** With another number, the row files so far are staged again. */
@@ -217,6 +238,7 @@ public final class Staging {
             List<FileRef> again = sent.stream().filter(FileRef::isRowFile).toList();
             again.forEach(sent::remove);
             spreads().forEach(Spread::giveUp);
+            remote.clear();
             add(again);
         }
     }
@@ -238,7 +260,7 @@ public final class Staging {
         Set<String> fetching = teams.values().stream()
                 .flatMap(team -> team.progressingSince(sinceMillis))
                 .collect(Collectors.toSet());
-        return !whole.isProgressingSince(sinceMillis)
+        return whole.values().stream().noneMatch(zone -> zone.isProgressingSince(sinceMillis))
                 && (fetching.isEmpty()
                         || node.holders().sharding(table, shards).isTrueOfMost(holder -> !fetching.contains(holder)));
     }
@@ -269,8 +291,7 @@ public final class Staging {
     private void dispatch(Spread spread) {
         for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
             FileRef file = fetch.piece().file;
-            StripeSet stripes =
-                    file.isRowFile() ? node.holders().stripesOf(table, fetch.holder(), shards) : StripeSet.ALL;
+            StripeSet stripes = stripesOf(file, fetch.holder());
             CompletableFuture<Boolean> reply = stripes.isEmpty()
                     ? CompletableFuture.completedFuture(false)
                     // Whether row files fit is settled with their index, when their size and shards are known.

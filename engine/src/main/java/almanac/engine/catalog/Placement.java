@@ -1,5 +1,7 @@
 package almanac.engine.catalog;
 
+import java.util.function.Predicate;
+import almanac.engine.cluster.Sides;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.cluster.Members;
@@ -125,6 +127,16 @@ public record Placement(
         return heldAs(all);
     }
 
+    /** With only some of its holders, such as those of one side. */
+    public Placement among(Predicate<String> isKept) {
+        return heldAs(allShardings().stream().map(sharding -> sharding.among(isKept)).toList());
+    }
+
+    /** With the holders of {@code part} in place of those {@linkplain #among among} some nodes. */
+    public Placement replacing(Predicate<String> isReplaced, Placement part) {
+        return heldAs(allShardings().stream().map(sharding -> sharding.replacing(isReplaced, part.sharding(sharding.count()))).toList());
+    }
+
     /** Once the present file has so many shards. The former holders stay until the balancer finds them spare. */
     public Placement showing(int count, Members members, Catalog catalog, TableName table) {
         if (present().count() == count) {
@@ -134,7 +146,10 @@ public record Placement(
         if (next == null) {
             List<String> nodes = takers(members, catalog, table);
             nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
-            next = Sharding.deal(count, copies, nodes.isEmpty() ? holders : nodes, members::zoneOf, _ -> count);
+            if (nodes.isEmpty()) {
+                holders.stream().filter(members.sides().isOn(Sides.HOME)).forEach(nodes::add);
+            }
+            next = withRemoteHolders(Sharding.deal(count, copies, nodes, members::zoneOf, _ -> count), members, catalog, table);
         }
         List<Sharding> all = new ArrayList<>(allShardings());
         all.remove(next);
@@ -142,25 +157,52 @@ public record Placement(
         return heldAs(all);
     }
 
-    /** The serving nodes that can be given more of a table now, in the order in which its name prefers them. */
+    /** Adds each remote zone's holders to those of home. Nobody there is asked, and a zone that is away gets them too. */
+    public static Sharding withRemoteHolders(Sharding atHome, Members members, Catalog catalog, TableName table) {
+        Sharding all = atHome;
+        for (String side : members.sides().remoteOnes()) {
+            Predicate<String> isThere = members.sides().isOn(side);
+            List<String> nodes = members.ranked(Role.SERVE, table.toString()).stream()
+                    .filter(node -> isThere.test(node) && !Draining.includes(catalog, node))
+                    .toList();
+            int copies = members.sides().copiesOn(side, 0);
+            long live = nodes.stream().filter(members::isLive).count();
+            List<String> best = nodes.stream().limit(Math.max(copies, live)).toList();
+            all = all.replacing(isThere, Sharding.deal(all.count(), copies, best, members::zoneOf, _ -> atHome.count()));
+        }
+        return all;
+    }
+
+    /** The serving nodes at home that can be given more of a table now, in the order in which its name prefers them. */
     public static List<String> takers(Members members, Catalog catalog, TableName table) {
         List<String> nodes = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
-        nodes.removeIf(node -> !members.isLive(node) || members.isLeaving(node) || Draining.includes(catalog, node));
+        nodes.removeIf(node -> members.sides().isRemote(node) || !members.isLive(node) || members.isLeaving(node) || Draining.includes(catalog, node));
         return nodes;
     }
 
     /**
-     * With as many holders as it wants and can get, spread over zones. A draining node is added only if no other holder is
+     * With as many holders as it wants and can get on each side, spread over zones. A draining node is added only if no other holder is
      * alive. All that it has stay, even too many: only the balancer knows which can be spared. Shards are left to it too.
      */
     public Placement on(Members members, Catalog catalog, TableName table) {
         if (!shardings.isEmpty()) {
             return this;
         }
+        Sharding all = present();
+        for (String side : members.sides().all()) {
+            all = all.replacing(members.sides().isOn(side), Sharding.whole(holdersOn(side, members, catalog, table)));
+        }
+        return heldBy(all.holders());
+    }
+
+    private List<String> holdersOn(String side, Members members, Catalog catalog, TableName table) {
         Set<String> nodes = new LinkedHashSet<>(holders);
         nodes.retainAll(members.with(Role.SERVE));
-        int wanted = Math.max(copies, nodes.size());
+        Predicate<String> isElsewhere = members.sides().isOn(side).negate();
+        nodes.removeIf(isElsewhere);
+        int wanted = Math.max(members.sides().copiesOn(side, copies), nodes.size());
         nodes.addAll(members.ranked(Role.SERVE, table.toString()));
+        nodes.removeIf(isElsewhere);
         List<String> inOrder = Zones.spread(List.copyOf(nodes), members::zoneOf);
         inOrder.sort(Comparator.comparingInt(node -> holders.contains(node)
                 ? 0
@@ -174,6 +216,6 @@ public record Placement(
         List<String> lasting = chosen.stream()
                 .filter(node -> holders.contains(node) || !Draining.includes(catalog, node))
                 .toList();
-        return heldBy(lasting.stream().anyMatch(members::isLive) ? lasting : chosen);
+        return !side.equals(Sides.HOME) || lasting.stream().anyMatch(members::isLive) ? lasting : chosen;
     }
 }

@@ -1,5 +1,6 @@
 package almanac.engine.catalog;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -105,6 +106,23 @@ public record Sharding(List<List<String>> shards) {
     public Sharding with(int shard, List<String> holders) {
         List<List<String>> next = new ArrayList<>(shards);
         next.set(shard, List.copyOf(holders));
+        return new Sharding(List.copyOf(next));
+    }
+
+    /** With only some of its holders, such as those of one side. */
+    public Sharding among(Predicate<String> isKept) {
+        return new Sharding(shards.stream().map(holders -> holders.stream().filter(isKept).toList()).toList());
+    }
+
+    /** With the holders of {@code part} in place of those {@linkplain #among among} some nodes. A shard whose holders stay keeps their order. */
+    public Sharding replacing(Predicate<String> isReplaced, Sharding part) {
+        List<List<String>> next = new ArrayList<>(shards);
+        for (int shard = 0; shard < count(); shard++) {
+            List<String> holders = holdersOf(shard);
+            if (!holders.stream().filter(isReplaced).toList().equals(part.holdersOf(shard))) {
+                next.set(shard, Stream.concat(holders.stream().filter(isReplaced.negate()), part.holdersOf(shard).stream()).distinct().toList());
+            }
+        }
         return new Sharding(List.copyOf(next));
     }
 

@@ -136,7 +136,7 @@ public final class Calls {
         return send(way, new Encoder().text(ONWARD).text(node).number(timeoutMillis), call, timeoutMillis);
     }
 
-    String self() {
+    public String self() {
         return self;
     }
 

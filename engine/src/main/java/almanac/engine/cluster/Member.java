@@ -13,7 +13,7 @@ public record Member(String id, List<Role> roles, String zone) {
         this(id, roles, "");
     }
 
-    /** Whether a node with these roles mirrors only the tables that it holds. Any other mirrors the whole map. */
+    /** Whether a node with these roles mirrors only the tables that it holds. Any other mirrors the whole map, as does one in a remote zone. */
     public static boolean followsShare(List<Role> roles) {
         return roles.stream().allMatch(role -> role == Role.SERVE || role == Role.STORE);
     }

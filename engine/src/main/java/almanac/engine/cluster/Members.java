@@ -94,6 +94,7 @@ public final class Members {
     /** For each node, what ends the calls that wait for it. Any thread may add one, or take one out. */
     private final Map<String, Set<Runnable>> whenDown = new ConcurrentHashMap<>();
 
+    private final Sides sides;
     private final Detours detours;
     private final Stalls stalls;
     private final Pace pace;
@@ -112,7 +113,8 @@ public final class Members {
     private boolean isWatching;
     private volatile long alertUntilMillis = Long.MIN_VALUE;
 
-    public Members(List<Member> members, Scheduler scheduler, Calls calls) {
+    public Members(List<Member> members, RemoteZones remote, Scheduler scheduler, Calls calls) {
+ this.sides = new Sides(calls.self(), remote, this::zoneOf);
         this.scheduler = scheduler;
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
@@ -189,7 +191,11 @@ public final class Members {
         return zones.getOrDefault(node, "");
     }
 
-    /** The nodes that mirror every table, in the order in which to ask them about one: live committers first. */
+    public Sides sides() {
+ return sides;
+}
+
+    /** The nodes at home that mirror every table, in the order in which to ask them about one: live committers first. */
     public List<String> withWholeMap(String table) {
         Set<String> nodes = new LinkedHashSet<>();
         Stream.of(Role.COMMIT, Role.BUILD, Role.POINTER).forEach(role -> nodes.addAll(ranked(role, table)));
@@ -442,6 +448,8 @@ public final class Members {
                 .exceptionally(_ -> Optional.empty()));
         // The news that a node is stopping may overtake its last answer.
         int percentage = reply.map(said -> !wasLeaving && isLeaving(node) ? LEAVING : said.percentage())
+                // A remote node that has lost home is of use only to its own zone.
+                .filter(said -> said != CUT_OFF || !sides.isRemote(node) || sides.isOnOwnSide(node))
                 .orElse(0);
         // In an election all lose the pointer service, and by a second ping the others have said so too.
         boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
@@ -490,6 +498,7 @@ public final class Members {
                 .map(this::with)
                 .filter(nodes -> nodes.contains(calls.self()))
                 .flatMap(List::stream)
+                .filter(sides::isOnOwnSide)
                 .distinct()
                 .toList();
         return alike.size() > 1 ? alike : watched;

@@ -1,5 +1,8 @@
 package almanac.engine.copy;
 
+import almanac.engine.cluster.Sides;
+import java.util.function.BooleanSupplier;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Holders;
 import almanac.engine.cluster.Calls;
 import almanac.engine.core.TableName;
@@ -13,15 +16,43 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The shards that this node holds of tables' files. Tasks only. */
-public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders holders, OpenRowSets sets) {
+public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders holders, OpenRowSets sets, Sides sides, Catalog catalog) {
     private static final long ASK_MILLIS = 1000;
 
     /** A holder that takes longer may never load, and meanwhile forwards its lookups whole. */
     private static final long LAGGARD_MILLIS = 60_000;
 
+    private static final long LOOK_MILLIS = 100;
+
     /** A copy of ranges answers only if it is whole, so it is, even on a node that was chosen for another file's shards alone. */
     StripeSet of(TableName table, RowSet set, KeyKind.Match match) {
         return match == KeyKind.Match.CIDR ? StripeSet.ALL : holders.stripesOf(table, self, set.shards());
+    }
+
+    boolean isRemote() {
+        return sides.isRemote();
+    }
+
+    /**
+     * In a remote zone, waits until every shard of a new file is somewhere in the zone. A copy that moved on sooner would send lookups home, and fail
+     * them in a cut. It waits through a cut of any length. Otherwise it gives up on a shard whose holders are down, or may never load.
+     */
+    void awaitZone(TableName table, RowSet set, BooleanSupplier isAllHeld) {
+        long endMillis = scheduler.monotonicMillis() + LAGGARD_MILLIS;
+        while (isRemote() && !isAllHeld.getAsBoolean()) {
+            List<String> live = holders.live(table);
+            if (isCutOff()) {
+                endMillis = scheduler.monotonicMillis() + LAGGARD_MILLIS;
+            } else if (scheduler.monotonicMillis() > endMillis
+                    || holders.sharding(table, set.shards()).among(live::contains).shards().contains(List.of())) {
+                return;
+            }
+            scheduler.sleep(LOOK_MILLIS);
+        }
+    }
+
+    private boolean isCutOff() {
+        return isRemote() && catalog.silentMillis() > ASK_MILLIS;
     }
 
     /** Keeps the shards of a replaced file until every live holder has reached that generation. Those that haven't still ask for them. */
@@ -36,6 +67,7 @@ public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders ho
             try {
                 while (!laggards.isEmpty() && scheduler.monotonicMillis() < endMillis) {
                     scheduler.sleep(ASK_MILLIS);
+                    endMillis = isCutOff() ? scheduler.monotonicMillis() + LAGGARD_MILLIS : endMillis;
                     laggards.retainAll(holders.live(table));
                     laggards.removeIf(holder -> hasMoved(holder, table, generation));
                 }

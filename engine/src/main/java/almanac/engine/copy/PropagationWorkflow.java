@@ -197,6 +197,9 @@ final class PropagationWorkflow {
         try {
             fetchAndVerify(layers, files);
             rows = opening != null ? scheduler.await(opening) : set.isEmpty() ? null : heldRows;
+            if (held != null && opening != null && !isSameSet && !stripes.isAll()) {
+                from.share().awaitZone(copy.name, set, () -> from.elsewhere().areHeld(FileRows.Source.of(copy.name, table), StripeSet.ALL));
+            }
             base = planned.baseBytes() == null
                     ? requireNonNull(held).base()
                     : HeldBase.of(scheduler, openFiles, table, planned.baseBytes());
@@ -234,6 +237,7 @@ final class PropagationWorkflow {
         RowSet set = table.base().file().rowSet();
         StripeSet own = from.share().of(copy.name, set, table.schema().match());
         putsOffShards = held != null
+                && !from.share().isRemote()
                 && !isSameSet
                 && !own.isEmpty()
                 && !own.isAll()

@@ -113,8 +113,10 @@ public final class StagedFiles {
                         catalog.read(Pointer.FAMILY, held.table.toString()).generation() + 1;
             }
         }
-        drop(held -> (held.endedBy > 0 && !isBehindRevision.test(held.table, held.endedBy - 1))
-                || isQuietFor(held, IDLE_MILLIS));
+        // A copy that is cut off, or still on its way to the commit, would have to fetch them again.
+        drop(held -> held.endedBy > 0
+                ? !isBehindRevision.test(held.table, held.endedBy - 1)
+                : catalog.isFollowing() && isQuietFor(held, IDLE_MILLIS));
     }
 
     void drop(TableName table) {
@@ -134,15 +136,16 @@ public final class StagedFiles {
         if (held.outgrewDisk) {
             return false;
         }
+        MappedFiles.Route route = routes.staged(stage.table(), file, stage.route());
         if (!file.isRowFile()) {
-            CompletableFuture<KeyedFile> opening = files.acquire(file, stage.route());
+            CompletableFuture<KeyedFile> opening = files.acquire(file, route);
             if (!held.keyed.add(file)) {
                 files.release(file);
             }
             return await(held, opening);
         }
         CompletableFuture<?> opening =
-                sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), stage.route());
+                sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), route);
         StripeSet before = held.rowFiles.put(file, stage.stripes());
         if (before != null) {
             sets.releaseFile(file, before);

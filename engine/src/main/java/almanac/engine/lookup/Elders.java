@@ -91,6 +91,10 @@ public final class Elders {
         this.startMillis = node.nowMillis();
     }
 
+    void requireRun() {
+        resumption.requireRun();
+    }
+
     public void start() {
         node.calls().answer(Vouch.class, this::vouch);
         node.calls().answer(Locate.class, this::locate);

@@ -217,6 +217,7 @@ public final class Lookups {
     /** @param ownFirst false if this node's copy has just failed to reach a shard, which another may reach or no longer need */
     private Answer lookup(Lookup lookup, Allowance allowance, long arrivalMillis, boolean ownFirst) {
         Deadline deadline = Deadline.of(arrivalMillis, lookup.waitMillis());
+        elders.requireRun();
         if (!node.catalog().servesLookups()) {
             Answer forwarded = withoutMap(lookup, allowance, deadline);
             if (forwarded != null) {
@@ -229,7 +230,11 @@ public final class Lookups {
         if (own != null) {
             own.wake(lookup.table());
         }
-        return requireNonNull(aboveFloor(lookup, raised -> fromAnyCopy(raised, allowance, deadline, ownFirst)));
+        return requireNonNull(aboveFloor(lookup, raised -> fromAnyCopy(raised, orderFor(lookup), allowance, deadline, ownFirst)));
+}
+
+private HolderOrder orderFor(Lookup asked) {
+return new HolderOrder(node.members(), asked.minVersion() > 0);
     }
 
     /** Asks for no version below one that this node has given. */
@@ -267,21 +272,21 @@ public final class Lookups {
         floors.noteBarrier(barrier);
         List<String> holders = new ArrayList<>(located.whereabouts().holders());
         holders.remove(node.id());
-        Collections.rotate(holders, node.id().hashCode());
+        HolderOrder order = orderFor(lookup);
         return aboveFloor(
                 lookup,
-                raised -> new OtherCopies(node, floors, raised, allowance, located.tenantGeneration())
-                        .ask(holders, deadline.waitEndMillis(), deadline.endMillis()));
+                raised -> new OtherCopies(node, floors, raised, allowance, located.tenantGeneration(), order)
+                        .ask(order.of(holders, lookup.table(), node.id()), deadline.waitEndMillis(), deadline.endMillis()));
     }
 
-    private Answer fromAnyCopy(Lookup lookup, Allowance allowance, Deadline deadline, boolean ownFirst) {
-        List<String> holders = holdersInOrder(lookup.table(), deadline);
+    private Answer fromAnyCopy(Lookup lookup, HolderOrder order, Allowance allowance, Deadline deadline, boolean ownFirst) {
+        List<String> holders = holdersInOrder(lookup.table(), order, deadline);
         if (!ownFirst && holders.remove(node.id())) {
             holders.addLast(node.id());
         }
         if (own != null && !holders.isEmpty() && holders.getFirst().equals(node.id())) {
             long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
-            long headStartMillis = deadline.arrivalMillis() + OtherCopies.HEAD_START_MILLIS - node.nowMillis();
+            long headStartMillis = deadline.arrivalMillis() + ownHeadStartMillis(lookup.table(), holders, order) - node.nowMillis();
             long millis = holders.size() == 1 ? leftMillis : Math.clamp(headStartMillis, 0, leftMillis);
             long diskMillis = holders.size() == 1 ? MAX_WAIT_MILLIS : ColdReads.BESIDE_OTHERS_MILLIS;
             try {
@@ -298,12 +303,12 @@ public final class Lookups {
                 }
                 holders.removeFirst();
                 if (mayYetAnswer) {
-                    holders.addLast(node.id());
+                    holders.add(e.code() == ErrorCode.VERSION_NOT_REACHED && order.hasToken() ? order.endOfSide(holders) : holders.size(), node.id());
                 }
             }
         }
         long tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
-        Answer answer = new OtherCopies(node, floors, lookup, allowance, tenantGeneration)
+        Answer answer = new OtherCopies(node, floors, lookup, allowance, tenantGeneration, order)
                 .ask(holders, deadline.waitEndMillis(), deadline.endMillis());
         if (answer == null) {
             absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
@@ -312,29 +317,39 @@ public final class Lookups {
         return answer;
     }
 
-    /**
-     * This node first if its copy is loaded or has only just begun to load, and otherwise last. Each node has its favourite among the
-     * others that are fit.
-     */
-    private List<String> holdersInOrder(TableName table, Deadline deadline) {
+    private long ownHeadStartMillis(TableName table, List<String> holders, HolderOrder order) {
+        return holders.size() > 1 && isWorthWaitingFor(requireNonNull(copies).get(table), holders.get(1), order)
+                ? HolderOrder.NEAR_MILLIS
+                : HolderOrder.HEAD_START_MILLIS;
+    }
+
+    /** Whether this node's copy, if it is short of a version, is to be preferred to the best of the others. */
+    private boolean isWorthWaitingFor(@Nullable Copy copy, String other, HolderOrder order) {
+        return copy != null
+                && copy.view() != null
+                && order.isFarther(other, node.id())
+                && (order.isOnOtherSide(other) || (node.catalog().isFollowing() && !requireNonNull(copies).isStale(copy)));
+    }
+
+    /** This node first if its copy is loaded or has only just begun to load, and otherwise last. */
+    private List<String> holdersInOrder(TableName table, HolderOrder order, Deadline deadline) {
         List<String> holders = new ArrayList<>(
                 node.directory().find(table, deadline.endMillis()).holders());
         boolean holds = holders.remove(node.id()) || (copies != null && copies.get(table) != null);
-        Collections.rotate(holders, node.id().hashCode());
-        holders.sort(node.members().fitFirst(table.hashCode()));
-        holders = node.members().liveFirst(holders);
+        holders = order.of(holders, table, node.id());
         if (holds && copies != null) {
             Copy copy = copies.get(table);
             Pointer pointer = node.pointer(table).value();
             boolean loadsSoon = copies.isReady()
                     && pointer != null
                     && pointer.freshBytes() > 0
-                    && (copy == null || node.nowMillis() - copy.behindSinceMillis < OtherCopies.HEAD_START_MILLIS);
+                    && (copy == null || node.nowMillis() - copy.behindSinceMillis < HolderOrder.HEAD_START_MILLIS);
             TableView view = copy == null ? null : copy.view();
             boolean first = view == null
                     ? loadsSoon
-                    : view.version() >= requireNonNull(copy).relayedVersion();
-            holders.add(first ? 0 : holders.size(), node.id());
+                    : view.version() >= requireNonNull(copy).relayedVersion()
+                            || (!holders.isEmpty() && isWorthWaitingFor(copy, holders.getFirst(), order));
+            holders.add(first ? 0 : view == null ? holders.size() : order.endOfSide(holders), node.id());
         }
         return holders;
     }

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * what a light one may, and last the size that the copy names. Tasks only.
  */
 final class OtherCopies {
-    /** A copy that has been silent for this long may be frozen or behind, so the next is asked as well. */
-    static final long HEAD_START_MILLIS = 250;
     /** A copy stops waiting this long before the end, so that its answer arrives in time. */
     private static final long WAY_BACK_MILLIS = 100;
 
@@ -51,7 +49,11 @@ final class OtherCopies {
     private final Allowance allowance;
     private final Charge charge;
     private final long tenantGeneration;
+    private final HolderOrder order;
     private final AtomicInteger lackingAShard = new AtomicInteger();
+
+    /** The live holders of this side that have been asked, and have not said that they lack a copy. */
+    private final AtomicInteger mayReachItHere = new AtomicInteger();
 
     /** The most telling of the reasons that copies gave. */
     private volatile @Nullable AlmanacException refusal;
@@ -60,7 +62,8 @@ final class OtherCopies {
 
     private volatile @Nullable KnownColumns known;
 
-    OtherCopies(Node node, Floors floors, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration) {
+    OtherCopies(Node node, Floors floors, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration, HolderOrder order) {
+this.order = order;
         this.floors = floors;
         this.minRevision = floors.of(lookup.table()).revision();
         this.node = node;
@@ -166,10 +169,12 @@ final class OtherCopies {
             List<String> holders, int room, long waitEndMillis, long endMillis) {
         AtomicInteger unasked = new AtomicInteger(holders.size());
         AtomicLong lastAskedMillis = new AtomicLong();
+        List<String> candidates = List.copyOf(node.nowMillis() < endMillis ? holders : List.of());
+        mayReachItHere.set(0);
         CompletableFuture<Map.Entry<String, Relayed.Reply>> first = Hedged.first(
                 node.scheduler(),
-                List.copyOf(node.nowMillis() < endMillis ? holders : List.of()),
-                HEAD_START_MILLIS,
+                candidates,
+                place -> order.headStartMillis(candidates.get(place), candidates.get(place + 1)),
                 holder -> {
                     long now = node.nowMillis();
                     lastAskedMillis.set(now);
@@ -177,19 +182,29 @@ final class OtherCopies {
                     if (lackingAShard.get() >= MOST_LACKING_A_SHARD) {
                         throw ErrorCode.UNAVAILABLE.because("No holder of a shard answers.");
                     }
+                    if (order.hasToken() && order.isOnOtherSide(holder) && mayReachItHere.get() > 0) {
+                        throw ErrorCode.UNAVAILABLE.because("This side has a copy of its own.");
+                    }
+                    int counts = !order.isOnOtherSide(holder) && node.members().isLive(holder) ? 1 : 0;
+                    mayReachItHere.addAndGet(counts);
                     return node.calls()
                             .send(holder, relayed(waitEndMillis - now, room), Math.max(1, endMillis - now))
-                            .whenComplete((_, failure) -> note(holder, failure))
+                            .whenComplete((_, failure) -> {
+                                note(holder, failure);
+                                if (failure != null && !isShortOfVersion(failure)) {
+                                    mayReachItHere.addAndGet(-counts);
+                                }
+                            })
                             .thenApply(reply -> Map.entry(holder, reply));
                 },
                 OtherCopies::isFinal);
         // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
         LongSupplier leftMillis = () -> (refusal == null || unasked.get() > 0
                         ? endMillis
-                        : Math.min(endMillis, Math.max(lastAskedMillis.get(), waitEndMillis) + HEAD_START_MILLIS))
+                        : Math.min(endMillis, Math.max(lastAskedMillis.get(), waitEndMillis) + HolderOrder.HEAD_START_MILLIS))
                 - node.nowMillis();
         while (!first.isDone() && leftMillis.getAsLong() > 0) {
-            node.scheduler().awaitDone(first, Math.min(leftMillis.getAsLong(), HEAD_START_MILLIS));
+            node.scheduler().awaitDone(first, Math.min(leftMillis.getAsLong(), HolderOrder.HEAD_START_MILLIS));
         }
         if (!first.isDone() && first.cancel(false)) {
             return null;
@@ -200,6 +215,10 @@ final class OtherCopies {
     /** A version that isn't reached is not: the token may come from another copy that this node forwarded to, and which is further on. */
     private static boolean isFinal(Throwable failure) {
         return !(failure instanceof AlmanacException e) || e.code().isRefusal() || e.code() == ErrorCode.INTERNAL;
+    }
+
+    private static boolean isShortOfVersion(Throwable failure) {
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e && e.code() == ErrorCode.VERSION_NOT_REACHED;
     }
 
     /** Any thread. */

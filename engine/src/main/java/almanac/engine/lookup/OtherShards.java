@@ -134,8 +134,8 @@ final class OtherShards {
         // If even the quickest is slow, all are busy or on their disks, and asking twice would make that worse.
         long usualMillis = call.keys().count() / KEYS_PER_MILLI + 2 * delays.of(holder, startMillis);
         long headStartMillis = call.isLight()
-                ? Math.min(OtherCopies.HEAD_START_MILLIS, HEAD_START_MILLIS + usualMillis)
-                : OtherCopies.HEAD_START_MILLIS;
+                ? Math.min(HolderOrder.HEAD_START_MILLIS, HEAD_START_MILLIS + usualMillis)
+                : HolderOrder.HEAD_START_MILLIS;
         return Hedged.first(node.scheduler(), FIRST_THEN_OTHERS, headStartMillis, isFirst -> {
             if (isFirst) {
                 return ask(holder, call, startMillis);
@@ -147,7 +147,7 @@ final class OtherShards {
 
     private CompletableFuture<Optional<Rows>> ask(String holder, ShardCall call, long startMillis) {
         long millis = !node.members().isLive(holder)
-                ? OtherCopies.HEAD_START_MILLIS
+                ? HolderOrder.HEAD_START_MILLIS
                 : call.isLight() ? CALL_MILLIS : HEAVY_CALL_MILLIS;
         CompletableFuture<byte[]> reply = node.calls().sendAtOnce(holder, call.encode(), call.isLight(), millis);
         if (millis == HEAVY_CALL_MILLIS) {

@@ -1,5 +1,8 @@
 package almanac.engine.lookup;
 
+import almanac.engine.port.MappedFiles;
+import java.util.function.Consumer;
+import almanac.engine.core.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.admit.Budget;
@@ -28,7 +31,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a serving node that starts while the pointer service or the store is down answer from its own copies, labelled stale.
  * It borrows the newest map in reach, and its {@link Watermark} proves that no earlier process has answered from a later one.
- * Any other node keeps only its floors there, by which its next process forwards. See journal/restart-in-outage.md. Tasks only.
+ * Any other node keeps only its floors there, by which its next process forwards. See journal/restart-in-outage.md.
+ *
+ * <p>A node in a remote zone that is cut off can ask nobody whether it has since run on another machine. So such a run answers nothing in its
+ * first {@link #HANDOVER_MILLIS}, and a process that starts sooner than that after the last one on its own machine has missed no answer. Tasks only.
  */
 public final class Resumption implements Standstills, FloorNotes {
 
@@ -40,15 +46,19 @@ public final class Resumption implements Standstills, FloorNotes {
     /** Where the others lack nothing, this start may only be slow, and forwarding gives fresher answers. */
     private static final long PATIENCE_ALONE_MILLIS = 30_000;
 
+    static final long HANDOVER_MILLIS = 60_000;
+
     private final Node node;
     private final Catalog catalog;
     private final Revocations revocations;
     private final Proof proof;
     private final MapLoans loans;
     private final ServingRuns runs;
+    private final SavedMap savedMap;
     private final int machine;
+    private final long startUptimeMillis;
 
-    private @Nullable Watermark watermark;
+    private volatile @Nullable Watermark watermark;
     private Set<Long> inherited = Set.of();
 
     /** The last process's, which takes this one's floors until it has a watermark of its own. */
@@ -59,7 +69,9 @@ public final class Resumption implements Standstills, FloorNotes {
 
     private long newestFloor;
 
-    public Resumption(Node node, Revocations revocations, Budget budget, Proof proof) {
+    public Resumption(Node node, Revocations revocations, Budget budget, Proof proof, MappedFiles disk) {
+this.startUptimeMillis = proof.uptimeMillis();
+this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk);
         this.node = node;
         this.catalog = node.catalog();
         this.revocations = revocations;
@@ -93,6 +105,12 @@ public final class Resumption implements Standstills, FloorNotes {
                 watermark.note(changes);
             }
         });
+        if (isRemote()) {
+            revocations.onNews(() -> Optional.ofNullable(watermark).ifPresent(mark -> mark.noteSavedMap(0)));
+            // Apart, since saving a large map takes a while.
+            whileAnswering("note this process", mark -> mark.noteAlive(proof.uptimeMillis(), proof.uptimeMillis() - catalog.millisSinceCurrent()));
+            whileAnswering("save the map", savedMap::update);
+        }
         node.scheduler().start("resume", () -> Watermark.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
     }
 
@@ -101,9 +119,38 @@ public final class Resumption implements Standstills, FloorNotes {
         ServingRun run = Watermark.leftIn(proof)
                 .map(left -> new ServingRun(left.run()))
                 .filter(left -> left.equals(catalog.get(ServingRun.FAMILY, node.id())))
-                .orElseGet(() -> runs.begin(machine));
+                .orElseGet(this::beginAnotherRun);
         watermark = current().next(proof, run.id(), era(), catalog.revision(), newestFloor);
         takenOver = null;
+    }
+
+    private ServingRun beginAnotherRun() {
+        ServingRun last = catalog.get(ServingRun.FAMILY, node.id());
+        if (isRemote() && last != null && last.machine() != machine) {
+            LOG.info("This node last ran on another machine, so it waits up to {} s before it answers", HANDOVER_MILLIS / 1000);
+            node.scheduler().sleep(Math.max(0, startUptimeMillis + HANDOVER_MILLIS - proof.uptimeMillis()));
+        }
+        return runs.begin(machine);
+    }
+
+    /** Throws while a node in a remote zone has neither begun a run nor gone on with the last. */
+    void requireRun() {
+        if (watermark == null && isRemote()) {
+            throw ErrorCode.UNAVAILABLE.because("This node is starting. Ask another.");
+        }
+    }
+
+    private boolean isRemote() {
+        return node.members().sides().isRemote();
+    }
+
+    private void whileAnswering(String work, Consumer<Watermark> step) {
+        Tasks.repeat(node.scheduler(), work, PAUSE_MILLIS / 4, () -> Optional.ofNullable(watermark).ifPresent(step));
+    }
+
+    private boolean followsAtOnce(Watermark left) {
+        long gapMillis = startUptimeMillis - left.aliveAtMillis();
+        return isRemote() && left.aliveAtMillis() != 0 && gapMillis >= 0 && gapMillis < HANDOVER_MILLIS;
     }
 
     int machine() {
@@ -213,7 +260,7 @@ public final class Resumption implements Standstills, FloorNotes {
         node.scheduler().sleep(PAUSE_MILLIS);
         while (!catalog.servesLookups()) {
             Tasks.attempt("borrow a map", () -> {
-                if (resume(left, node.nowMillis() >= aloneAtMillis)) {
+                if (resumeAlone(left) || resume(left, node.nowMillis() >= aloneAtMillis)) {
                     LOG.info(
                             "This node has borrowed the map at revision {}, and answers from its copies",
                             catalog.revision());
@@ -222,6 +269,15 @@ public final class Resumption implements Standstills, FloorNotes {
             });
             node.scheduler().sleep(PAUSE_MILLIS);
         }
+    }
+
+    private boolean resumeAlone(Watermark left) {
+        SavedMap.Content saved = followsAtOnce(left) ? savedMap.read(left) : null;
+        if (saved == null) {
+            return false;
+        }
+        revocations.hear(saved.revoked());
+        return goOnFrom(saved.map(), left, node.nowMillis() - (proof.uptimeMillis() - left.currentAsOfMillis()));
     }
 
     private boolean resume(Watermark left, boolean evenAlone) {
@@ -233,10 +289,13 @@ public final class Resumption implements Standstills, FloorNotes {
                 || !(evenAlone || lender.seesOutage())
                 || offers.getFirst().era() != left.era()
                 || stepsAfter(left, lender.revision()).isEmpty()
-                || !runs.isLast(new ServingRun(left.run()), lender.node())) {
+                || !(followsAtOnce(left) || runs.isLast(new ServingRun(left.run()), lender.node()))) {
             return false;
         }
-        Changes map = loans.borrow(lender.node());
+        return goOnFrom(loans.borrow(lender.node()), left, askedAtMillis - lender.millisSinceCurrent());
+    }
+
+    private boolean goOnFrom(Changes map, Watermark left, long currentAsOfMillis) {
         long era = Identity.eraOf(Identity.FAMILY.in(map).get(""));
         Optional<List<Changes>> steps = stepsAfter(left, map.revision());
         if (steps.isEmpty()
@@ -255,7 +314,7 @@ public final class Resumption implements Standstills, FloorNotes {
         inheritedFloors = continued.copy();
         // This process may take those copies further.
         inherited = continued.takeStandstills();
-        catalog.relyOnMirrorAsOf(askedAtMillis - lender.millisSinceCurrent());
+        catalog.relyOnMirrorAsOf(currentAsOfMillis);
         catalog.borrow(map, steps.get());
         continued.note(new Changes(catalog.revision(), true, List.of()));
         watermark = continued;

@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
  */
 final class Watermark {
 
-    private static final long FORMAT = 2;
+    private static final long FORMAT = 3;
 
     /** There are two logs, which are filled in turn. One holds about a second of 4,000 commits. */
     static final int LOG_BYTES = 384 << 10;
@@ -42,7 +42,10 @@ final class Watermark {
     private static final int REVISION_AT = 24;
     private static final int CURRENT_LOG_AT = 32;
     private static final int LENGTHS_AT = 40;
-    private static final int STANDSTILLS_AT = 56;
+    private static final int ALIVE_AT = 56;
+    private static final int CURRENT_AS_OF_AT = 64;
+    private static final int SAVED_MAP_AT = 72;
+    private static final int STANDSTILLS_AT = 80;
 
     /** As many tables as commit in a second of the full load. */
     private static final int MOST_STANDSTILLS = 4096;
@@ -141,6 +144,30 @@ final class Watermark {
         set(ERA_AT, era);
     }
 
+    /** In a remote zone, when its process was last seen to run, by {@link Proof#uptimeMillis}. Otherwise 0. */
+    long aliveAtMillis() {
+        return get(ALIVE_AT);
+    }
+
+    /** By the same clock, when its mirror was last known to be current. */
+    long currentAsOfMillis() {
+        return get(CURRENT_AS_OF_AT);
+    }
+
+    void noteAlive(long uptimeMillis, long currentAsOfMillis) {
+        set(CURRENT_AS_OF_AT, currentAsOfMillis);
+        set(ALIVE_AT, uptimeMillis);
+    }
+
+    /** The number of the {@link SavedMap}, or 0 if there is none that is up to date. */
+    long savedMap() {
+        return get(SAVED_MAP_AT);
+    }
+
+    void noteSavedMap(long number) {
+        set(SAVED_MAP_AT, number);
+    }
+
     /** Keeps a number other than 0, if there is room, until the result is run. */
     Runnable noteStandstill(long fingerprint) {
         OptionalLong free =
@@ -180,7 +207,7 @@ final class Watermark {
             for (Decoder in = new Decoder(bytes); in.position() < bytes.length; ) {
                 long after = in.number();
                 long through = in.number();
-                List<Change> changes = in.list(_ -> new Change(in.text(), in.number(), in.flag() ? in.bytes() : null));
+                List<Change> changes = read(in);
                 // A map from within a step has some of its changes. All of them in order lead to the same end.
                 if (after <= reached && reached < through) {
                     steps.add(new Changes(through, false, changes));
@@ -203,13 +230,20 @@ final class Watermark {
         List<Change> logged = new ArrayList<>(changes.changes());
         logged.removeIf(change -> !isLogged(change.key()));
         Encoder out = new Encoder().number(after).number(changes.revision());
-        return out.list(logged, (change, _) -> {
-                    out.text(change.key()).number(change.generation()).flag(change.value() != null);
-                    if (change.value() != null) {
-                        out.bytes(change.value());
-                    }
-                })
-                .toBytes();
+        return write(logged, out).toBytes();
+    }
+
+    static Encoder write(List<Change> changes, Encoder out) {
+        return out.list(changes, (change, _) -> {
+            out.text(change.key()).number(change.generation()).flag(change.value() != null);
+            if (change.value() != null) {
+                out.bytes(change.value());
+            }
+        });
+    }
+
+    static List<Change> read(Decoder in) {
+        return in.list(_ -> new Change(in.text(), in.number(), in.flag() ? in.bytes() : null));
     }
 
     private static boolean isLogged(String key) {

@@ -1,5 +1,6 @@
 package almanac.engine.members;
 
+import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Membership;
@@ -113,6 +114,10 @@ public final class Requests {
         boolean isRunning = running.contains(member.id());
         for (Role role : member.member().roles()) {
             List<String> heirs = heirsOf(member.id(), role, now);
+            if (heirs.isEmpty() && node.members().sides().isRemote(member.id())) {
+                // The last node of a remote zone. Home has every table.
+                continue;
+            }
             if (heirs.stream().noneMatch(id -> drain.force() || !isRunning || running.contains(id))) {
                 throw ErrorCode.CONFLICT.because(
                         "There is no other running node that can take on the role %s from %s. Add or start one first."
@@ -133,13 +138,14 @@ public final class Requests {
         List<String> down =
                 heirs.stream().filter(heir -> !running.contains(heir)).toList();
         int takers = heirs.size() - down.size();
-        if (takers >= Placement.DEFAULT.copies()) {
+        Sides sides = node.members().sides();
+        if (takers >= sides.copiesOn(sides.of(id), Placement.DEFAULT.copies())) {
             return;
         }
         for (String heir : down) {
             Optional<TableName> stuck = node.compute(() -> node.holders()
                     .tablesOf(id)
-                    .filter(table -> node.placement(table).copies() > takers
+                    .filter(table -> sides.copiesOn(sides.of(id), node.placement(table).copies()) > takers
                             || node.holders().all(table).contains(heir))
                     .findFirst());
             if (stuck.isPresent()) {
@@ -234,6 +240,7 @@ public final class Requests {
         return now.remaining(role).stream()
                 .map(Entry::id)
                 .filter(other -> !other.equals(id) && !Draining.includes(catalog, other))
+.filter(node.members().sides().isOn(node.members().sides().of(id)))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package almanac.engine.node;
 
+import almanac.engine.storage.PushedPacks;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
@@ -58,18 +60,20 @@ public record Node(
     public static Node of(
             String id,
             List<Member> cluster,
+ RemoteZones remote,
             Settings settings,
             Scheduler scheduler,
             ObjectStore objects,
             PointerStore pointers,
             Peers peers) {
         boolean whole =
-                cluster.stream().noneMatch(member -> member.id().equals(id) && Member.followsShare(member.roles()));
+                cluster.stream().noneMatch(member -> member.id().equals(id) && remote.followsShare(member));
         Calls calls = new Calls(id, scheduler, peers);
         Catalog catalog = new Catalog(scheduler, pointers, whole);
-        Members members = new Members(cluster, scheduler, calls);
-        ObjectStore store =
+        Members members = new Members(cluster, remote, scheduler, calls);
+        ObjectStore atHome =
                 objects.isDear() ? new RecentPacks(objects, scheduler, calls, members, catalog, settings) : objects;
+        ObjectStore store = remote.names().isEmpty() ? atHome : new PushedPacks(atHome, scheduler, calls, members, settings);
         // With a clock that stands, cached files stay until their room is needed.
         StoredFiles files = new StoredFiles(store, settings, objects.isDear() ? () -> 0 : scheduler::monotonicMillis);
         LayerReader layers = new LayerReader(scheduler, files);

@@ -1,5 +1,7 @@
 package almanac.engine.place;
 
+import java.util.function.Predicate;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Draining;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies where they should be: off draining and lost nodes and those that can't load them, spread over zones, more of them for hot tables, and level in bytes. A
- * live holder goes only once all that stay have caught up.
+ * live holder goes only once all that stay have caught up. Each {@linkplain Sides side} is planned apart from the others.
  */
 public final class Balancer {
     private static final int TABLES_PER_ROUND = 10_000;
@@ -53,17 +55,17 @@ public final class Balancer {
     private record Grounds(
             long placements,
             PointerStore.Condition restarting,
-            List<String> usable,
+            List<UsableNodes.Side> sides,
             List<Server> servers,
-            Map<String, Long> traffic) {}
+            Map<String, Map<String, Long>> trafficBySide) {}
 
     private record Server(String id, String zone, boolean isLive, boolean isFull, List<String> stuck) {}
 
     private final Node node;
     private final Cleaner cleaner;
-    private final Map<String, Long> downSinceMillis = new HashMap<>();
+    private final UsableNodes usableNodes;
     private final Map<String, Long> waitingSinceMillis = new HashMap<>();
-    private final Map<String, Long> peaks = new HashMap<>();
+    private final Map<String, Map<String, Long>> peaksBySide = new HashMap<>();
     /** Those of the last plan, if it was empty. */
     private @Nullable Grounds settledOn;
 
@@ -72,43 +74,27 @@ public final class Balancer {
     public Balancer(Node node, Cleaner cleaner) {
         this.node = node;
         this.cleaner = cleaner;
+this.usableNodes = new UsableNodes(node);
     }
 
     public void start() {
         Tasks.repeat(node.scheduler(), "balance", Math.min(5000, node.settings().cleaningMillis()), () -> {
-            List<String> usable = usableNodes();
+            List<UsableNodes.Side> sides = usableNodes.look();
             if (cleaner.isOnDuty() && node.catalog().isFollowing()) {
-                round(usable);
+                round(sides);
             }
         });
     }
 
-    private List<String> usableNodes() {
-        List<String> usable = new ArrayList<>(node.members().with(Role.SERVE));
-        usable.removeIf(server -> Draining.includes(node.catalog(), server));
-        for (String server : node.members().with(Role.SERVE)) {
-            if (node.members().isLive(server)) {
-                downSinceMillis.remove(server);
-            } else {
-                downSinceMillis.putIfAbsent(server, node.nowMillis());
-            }
-            long downMillis = node.nowMillis() - downSinceMillis.getOrDefault(server, node.nowMillis());
-            // With nowhere else to put its copies, a node isn't given up.
-            if (downMillis > node.settings().lostNodeMillis() && usable.size() > Placement.DEFAULT.copies()) {
-                usable.remove(server);
-            }
-        }
-        return usable;
-    }
-
-    private void round(List<String> usable) {
-        Map<String, Long> traffic = traffic(usable);
-        Map<String, Capacity> capacities =
-                Capacity.of(usable.stream().filter(node.members()::isLive).toList(), node.scheduler(), node.calls());
+    private void round(List<UsableNodes.Side> sides) {
+        Map<String, Map<String, Long>> traffic = new HashMap<>();
+        sides.forEach(side -> traffic.put(side.name(), traffic(side)));
+        Map<String, Capacity> capacities = Capacity.of(
+                sides.stream().flatMap(side -> side.usable().stream()).filter(node.members()::isLive).toList(), node.scheduler(), node.calls());
         Grounds grounds = new Grounds(
                 node.catalog().placements().changes(),
                 node.catalog().read(Restarting.FAMILY, "").unchanged(),
-                usable,
+                sides,
                 node.members().with(Role.SERVE).stream()
                         .map(id -> new Server(
                                 id,
@@ -132,32 +118,32 @@ public final class Balancer {
                 .map(upload -> upload.table().toString())
                 .collect(Collectors.toSet());
         Set<String> due = new LinkedHashSet<>();
-        Map<String, List<String>> plan = node.compute(() -> {
-            List<Moves.Held> pieces = new ArrayList<>();
-            for (Versioned<Placement> record : node.catalog().list(Placement.FAMILY, "")) {
-                String table = record.name();
-                records.put(table, record);
+        Map<String, Map<String, List<String>>> plans = node.compute(() -> {
+            List<Versioned<Placement>> all = node.catalog().list(Placement.FAMILY, "");
+            for (Versioned<Placement> record : all) {
+                records.put(record.name(), record);
                 if (record.get().shardings().size() > 1) {
-                    due.add(table);
+                    due.add(record.name());
                 }
-                pieces.addAll(new TableMoves(table, record.get())
-                        .pieces(
-                                bytes.applyAsLong(table),
-                                traffic.getOrDefault(table, 0L),
-                                uploading.contains(table),
-                                usable,
-                                holders -> Restarting.leastCopies(node.catalog(), holders)));
             }
-            return Moves.plan(
-                    pieces,
-                    usable,
-                    node.members()::isLive,
-                    server -> Crowding.isFull(node, server),
-                    node.members()::zoneOf,
-                    capacities,
-                    TABLES_PER_ROUND);
+            Map<String, Map<String, List<String>>> bySide = new LinkedHashMap<>();
+            for (UsableNodes.Side side : sides) {
+                List<Moves.Held> pieces = new ArrayList<>();
+                for (Versioned<Placement> record : all) {
+                    String table = record.name();
+                    pieces.addAll(new TableMoves(table, partOn(side, record.get(), sides))
+                            .pieces(
+                                    bytes.applyAsLong(table),
+                                    requireNonNull(traffic.get(side.name())).getOrDefault(table, 0L),
+                                    uploading.contains(table),
+                                    side.usable(),
+                                    holders -> Restarting.leastCopies(node.catalog(), holders)));
+                }
+                bySide.put(side.name(), plan(side, pieces, capacities));
+            }
+            return bySide;
         });
-        plan.keySet().forEach(piece -> due.add(TableMoves.tableOf(piece)));
+        plans.values().forEach(plan -> plan.keySet().forEach(piece -> due.add(TableMoves.tableOf(piece))));
         waitingSinceMillis.keySet().retainAll(due);
         settledOn = due.isEmpty() ? grounds : null;
         List<String> tables = List.copyOf(due);
@@ -170,17 +156,66 @@ public final class Balancer {
                         .attempt(
                                 "move a copy",
                                 tables.get(index),
-                                () -> move(requireNonNull(records.get(tables.get(index))), plan, grounds)));
+                                () -> move(requireNonNull(records.get(tables.get(index))), plans, grounds)));
+    }
+
+    private Map<String, List<String>> plan(UsableNodes.Side side, List<Moves.Held> pieces, Map<String, Capacity> capacities) {
+        if (side.isClosing()) {
+            return pieces.stream()
+                    .filter(piece -> !piece.placement().holders().isEmpty())
+                    .limit(TABLES_PER_ROUND)
+                    .collect(Collectors.toMap(Moves.Held::table, _ -> List.of(), (first, _) -> first, LinkedHashMap::new));
+        }
+        return Moves.plan(
+                pieces,
+                side.usable(),
+                node.members()::isLive,
+                server -> Crowding.isFull(node, server),
+                node.members()::zoneOf,
+                capacities,
+                TABLES_PER_ROUND);
+    }
+
+    /** A placement as if the cluster had only that side. */
+    private Placement partOn(UsableNodes.Side side, Placement whole, List<UsableNodes.Side> sides) {
+        return sides.size() == 1 && side.kept().isEmpty()
+                ? whole
+                : whole.among(isPlannedWith(side))
+                        .withSettings(node.members().sides().copiesOn(side.name(), whole.copies()), whole.overwriteEdits(), whole.policy());
+    }
+
+    private Predicate<String> isPlannedWith(UsableNodes.Side side) {
+        return node.members().sides().isOn(side.name()).and(holder -> !side.kept().contains(holder));
     }
 
     /** A copy that was spare may be needed once a rolling restart has gone on to the next node. */
-    private void move(Versioned<Placement> record, Map<String, List<String>> plan, Grounds grounds) {
+    private void move(Versioned<Placement> record, Map<String, Map<String, List<String>>> plans, Grounds grounds) {
         TableName table = TableName.parse(record.name());
         Placement was = record.get();
-        Placement next = new TableMoves(record.name(), was).after(plan);
+        Placement next = was;
+        Progress progress = new Progress(table, was.present().count());
+        for (UsableNodes.Side side : grounds.sides()) {
+            Placement part = partOn(side, was, grounds.sides());
+            Placement planned = new TableMoves(record.name(), part).after(requireNonNull(plans.get(side.name())));
+            next = next.replacing(isPlannedWith(side), butForWhatWaits(table, part, planned, progress, grounds));
+        }
+        Sharding present = next.present();
+        // A remote zone that is still at the last file needs to know who has its shards.
+        if (next.shardings().size() > 1
+                && !mayGetAFile(table)
+                && grounds.sides().stream()
+                        .map(side -> present.among(node.members().sides().isOn(side.name())))
+                        .allMatch(part -> part.holders().isEmpty() || progress.isLoaded(part))) {
+            next = next.heldAs(List.of(present));
+        }
+        if (!next.equals(was)) {
+            node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, next));
+        }
+    }
+
+    private Placement butForWhatWaits(TableName table, Placement was, Placement planned, Progress progress, Grounds grounds) {
         Sharding before = was.present();
-        Sharding after = next.present();
-        Progress progress = new Progress(table, before.count());
+        Sharding after = planned.present();
         for (int shard = 0; shard < before.count(); shard++) {
             List<String> staying = after.holdersOf(shard);
             List<String> holders = before.holdersOf(shard);
@@ -193,13 +228,7 @@ public final class Balancer {
                 after = after.with(shard, holders);
             }
         }
-        next = next.with(after);
-        if (next.shardings().size() > 1 && !mayGetAFile(table) && progress.isLoaded(after)) {
-            next = next.heldAs(List.of(after));
-        }
-        if (!next.equals(was)) {
-            node.catalog().swap(new Transaction().require(grounds.restarting()).replace(record, next));
-        }
+        return planned.with(after);
     }
 
     /** Whether a shard is safe without a further holder for now. */
@@ -216,7 +245,7 @@ public final class Balancer {
      * day, so it gets only as long as a lost node does.
      */
     private boolean waitsForUpload(TableName table, List<String> holders, Grounds grounds) {
-        if (!grounds.usable().containsAll(holders) || !mayGetAFile(table)) {
+        if (grounds.sides().stream().noneMatch(side -> side.usable().containsAll(holders)) || !mayGetAFile(table)) {
             waitingSinceMillis.remove(table.toString());
             return false;
         }
@@ -271,9 +300,11 @@ public final class Balancer {
         }
     }
 
-    /** Keys a second for each busy table, over all its copies. A peak fades over minutes, so that bursts move nothing. */
-    private Map<String, Long> traffic(List<String> servers) {
-        List<CompletableFuture<Traffic.Report>> asked = servers.stream()
+    /** Keys a second for each busy table, over all its copies on a side. A peak fades over minutes, so that bursts move nothing. */
+    private Map<String, Long> traffic(UsableNodes.Side side) {
+        Map<String, Long> peaks = peaksBySide.computeIfAbsent(side.name(), _ -> new HashMap<>());
+        List<CompletableFuture<Traffic.Report>> asked = side.usable().stream()
+                .filter(node.members()::isLive)
                 .map(server -> node.calls().send(server, new Traffic.Ask(), ASK_MILLIS))
                 .toList();
         Map<String, Long> total = new HashMap<>();

@@ -1,5 +1,6 @@
 package almanac.engine.port;
 
+import org.jspecify.annotations.Nullable;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.format.bytes.Output;
@@ -18,9 +19,14 @@ public interface MappedFiles {
      *
      * @param neighbours serving nodes to try in turn before the store, which spares it
      * @param passedOn whether other serving nodes are likely to ask this one for it
+     * @param gateway in a remote zone, the node that fetches it for all there. It may be this one
      */
-    record Route(List<String> neighbours, boolean passedOn) {
+    record Route(List<String> neighbours, boolean passedOn, @Nullable String gateway) {
         public static final Route STORE = new Route(List.of(), false);
+
+        public Route(List<String> neighbours, boolean passedOn) {
+            this(neighbours, passedOn, null);
+        }
     }
 
     /**
@@ -29,6 +35,9 @@ public interface MappedFiles {
      * It takes as long as the download does. A file isn't opened again before its release.
      */
     CompletableFuture<KeyedFile> open(FileRef file, Route route);
+
+    /** Whether an earlier process left a file of that name, which this one has yet to open. Any thread. */
+    boolean wasLeft(FileRef file);
 
     /** As {@link #open}, for a row file. One of an earlier release is kept {@link RowFile#upgrade upgraded}. */
     CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route);

@@ -15,6 +15,9 @@ public interface Proof {
     /** Differs from other machines'. Where the machine has a lasting name, a reboot doesn't change it. */
     int machine();
 
+    /** A clock that all the processes of this boot share, and that nobody sets. */
+    long uptimeMillis();
+
     /** Whether the node's folder is of that era, and has seen no later revision. */
     boolean coversFolder(long era, long revision);
 }

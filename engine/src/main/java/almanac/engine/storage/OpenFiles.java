@@ -1,5 +1,6 @@
 package almanac.engine.storage;
 
+import almanac.format.rows.StripeSet;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.MappedFiles;
@@ -27,6 +28,7 @@ public final class OpenFiles {
     private final Residences residences;
     private final StoredFiles stored;
     private final MappedFiles disk;
+ private final Gateways gateways;
 
     /** Only objects of their own. A file in a pack is small, and belongs to the one view that read it. */
     private final Shared<FileRef, KeyedFile> open;
@@ -44,12 +46,14 @@ public final class OpenFiles {
             StoredFiles stored,
             MappedFiles disk,
             Residences residences,
+Gateways gateways,
             int heapBytes,
             long heapShareBytes) {
         this.scheduler = scheduler;
         this.residences = residences;
         this.stored = stored;
         this.disk = disk;
+this.gateways = gateways;
         this.heapBytes = heapBytes;
         this.heapShareBytes = heapShareBytes;
         this.open = new Shared<>(scheduler, (file, keyed) -> {
@@ -140,9 +144,10 @@ public final class OpenFiles {
         mapped.add(file);
         return scheduler.spawn(() -> {
             try {
+                MappedFiles.Route ready = disk.wasLeft(file) ? route : gateways.prepare(file, StripeSet.ALL, 0, route);
                 Residence residence = residences.create();
                 KeyedFile keyed = residence.addKeyed(
-                        scheduler.await(disk.open(file, route)).bytes());
+                        scheduler.await(disk.open(file, ready)).bytes());
                 residences.add(residence);
                 return keyed;
             } catch (RuntimeException | Error e) {

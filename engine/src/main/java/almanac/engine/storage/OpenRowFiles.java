@@ -89,6 +89,7 @@ final class OpenRowFiles {
     private final Scheduler scheduler;
     private final MappedFiles disk;
     private final ObjectStore store;
+private final Gateways gateways;
     private final Shared<Kept, MemorySegment> mapped;
     /** Each file's stripes, once for each user of their mapping. */
     private final Map<FileRef, List<StripeSet>> used = new HashMap<>();
@@ -96,7 +97,8 @@ final class OpenRowFiles {
     private final Permits excerpts;
     private final Permits thinExcerpts;
 
-    OpenRowFiles(Scheduler scheduler, MappedFiles disk, ObjectStore store) {
+    OpenRowFiles(Scheduler scheduler, MappedFiles disk, ObjectStore store, Gateways gateways) {
+this.gateways = gateways;
         this.scheduler = scheduler;
         this.disk = disk;
         this.store = store;
@@ -117,8 +119,14 @@ final class OpenRowFiles {
         return mapped.acquire(
                 kept,
                 () -> kept.stripes().isAll()
-                        ? disk.openRows(kept.file(), hash, route)
-                        : scheduler.spawn(() -> foundOrFetched(kept, route)));
+                        ? openWhole(kept.file(), hash, route)
+                        : scheduler.spawn(() -> foundOrFetched(kept, hash, route)));
+    }
+
+    private CompletableFuture<MemorySegment> openWhole(FileRef file, KeyHash hash, MappedFiles.Route route) {
+        return route.gateway() == null || disk.wasLeft(file) || RowFile.needsUpgrade(file)
+                ? disk.openRows(file, hash, route)
+                : scheduler.spawn(() -> scheduler.await(disk.openRows(file, hash, gateways.prepare(file, StripeSet.ALL, hash.seed(), route))));
     }
 
     void release(Kept kept) {
@@ -126,18 +134,21 @@ final class OpenRowFiles {
         mapped.release(kept);
     }
 
-    private MemorySegment foundOrFetched(Kept kept, MappedFiles.Route route) {
+    private MemorySegment foundOrFetched(Kept kept, KeyHash hash, MappedFiles.Route route) {
         Kept like = mostLike(kept);
         // A neighbour sends all of an excerpt.
         boolean isMostlyHere =
                 like != null && 2 * like.inCommon(kept) >= kept.stripes().count();
-        MemorySegment found = scheduler.await(disk.find(
-                        kept.name(),
-                        isMostlyHere ? List.of() : route.neighbours(),
-                        kept.stripes().partOf(kept.file().length()))
-                .exceptionally(_ -> null));
+        MemorySegment found = find(kept, isMostlyHere ? List.of() : route.neighbours());
+        if (found == null && like == null && route.gateway() != null) {
+            found = find(kept, gateways.prepare(kept.file(), kept.stripes(), hash.seed(), route).neighbours());
+        }
         Permits turns = kept.stripes().count() <= THIN_STRIPES ? thinExcerpts : excerpts;
         return found != null ? found : turns.with(() -> cutOrFetch(kept));
+    }
+
+    private @Nullable MemorySegment find(Kept kept, List<String> neighbours) {
+        return scheduler.await(disk.find(kept.name(), neighbours, kept.stripes().partOf(kept.file().length())).exceptionally(_ -> null));
     }
 
     /** What is open of the same file, with the most of these stripes. Null if none of them is here. */

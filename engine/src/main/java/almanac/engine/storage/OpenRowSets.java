@@ -120,12 +120,13 @@ public final class OpenRowSets {
             MappedFiles disk,
             Residences residences,
             ObjectStore store,
+Gateways gateways,
             Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.disk = disk;
         this.residences = residences;
-        mapped = new OpenRowFiles(scheduler, disk, store);
+        mapped = new OpenRowFiles(scheduler, disk, store, gateways);
         staged = new Shared<>(scheduler, (file, _) -> {
             mapped.release(file);
         });

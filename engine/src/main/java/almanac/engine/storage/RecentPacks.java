@@ -1,5 +1,7 @@
 package almanac.engine.storage;
 
+import almanac.engine.port.ForwardingStore;
+import static java.util.Objects.requireNonNullElse;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Versioned;
@@ -32,7 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Gets the bytes of new packs from the committer that saved them. Every copy and the cleaner read a pack soon after its
  * commit, and a bucket is slow, limits the rate of gets and bills each. Whatever a committer can't give comes from the store.
  */
-public final class RecentPacks implements ObjectStore {
+public final class RecentPacks extends ForwardingStore {
     private static final long CALL_MILLIS = 200;
     private static final int CALL_BYTES = 1 << 20;
     private static final int CALL_RANGES = 1024;
@@ -50,7 +52,6 @@ public final class RecentPacks implements ObjectStore {
     /** One for each range, and empty where the committer no longer has the pack. */
     public record Pieces(List<byte[]> pieces) {}
 
-    private record Kept(byte[] bytes, long sinceMillis) {}
 
     private record Writer(String node, String claimKey, long closedAtMillis) {}
 
@@ -58,28 +59,25 @@ public final class RecentPacks implements ObjectStore {
 
     private static final byte[] NOT_KEPT = new byte[0];
 
-    private final ObjectStore store;
     private final Scheduler scheduler;
     private final Members members;
     private final Catalog catalog;
-    private final long capacityBytes;
     /** Until the cleaner's next round has read them. */
     private final long keptMillis;
 
-    private final SequencedMap<String, Kept> kept = new LinkedHashMap<>();
+    private final KeptPacks kept;
     private final Map<Long, Writer> writers = new ConcurrentHashMap<>();
     private final Queue<Wanted> wanted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDue = new AtomicBoolean();
-    private long keptBytes;
 
     public RecentPacks(
             ObjectStore store, Scheduler scheduler, Calls calls, Members members, Catalog catalog, Settings settings) {
-        this.store = store;
+        super(store);
         this.scheduler = scheduler;
         this.members = members;
         this.catalog = catalog;
-        this.capacityBytes = settings.cacheBytes() / 4;
         this.keptMillis = 2 * settings.cleaningMillis();
+this.kept = new KeptPacks(scheduler, settings.cacheBytes() / 4, keptMillis);
         calls.answerLater(Read.class, read -> CompletableFuture.completedFuture(answer(read)));
         catalog.onChange(this::changed);
     }
@@ -87,18 +85,9 @@ public final class RecentPacks implements ObjectStore {
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
         CompletableFuture<Void> saved = store.put(name, content, lane);
-        return name.startsWith(ObjectNames.PACKS) ? saved.thenRun(() -> keep(name, content)) : saved;
+        return name.startsWith(ObjectNames.PACKS) ? saved.thenRun(() -> kept.keep(name, content)) : saved;
     }
 
-    @Override
-    public CompletableFuture<Boolean> putInPieces(String name, BufferList content) {
-        return store.putInPieces(name, content);
-    }
-
-    @Override
-    public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
-        return store.putToFreeRoom(name, content, relief);
-    }
 
     /** Ranges that are asked for together share a call. */
     @Override
@@ -119,45 +108,6 @@ public final class RecentPacks implements ObjectStore {
         return piece.thenCompose(bytes -> bytes.length == length
                 ? CompletableFuture.completedFuture(bytes)
                 : store.get(name, offset, length, lane));
-    }
-
-    @Override
-    public CompletableFuture<Void> stream(String name, long length, Sink sink) {
-        return store.stream(name, length, sink);
-    }
-
-    @Override
-    public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
-        return store.list(prefix, after, limit);
-    }
-
-    @Override
-    public CompletableFuture<Void> delete(List<String> names) {
-        return store.delete(names);
-    }
-
-    @Override
-    public boolean hasRoomForUploads() {
-        return store.hasRoomForUploads();
-    }
-
-    @Override
-    public boolean seemsWritable() {
-        return store.seemsWritable();
-    }
-
-    private synchronized void keep(String name, byte[] bytes) {
-        kept.put(name, new Kept(bytes, scheduler.monotonicMillis()));
-        keptBytes += bytes.length;
-        trim();
-    }
-
-    private synchronized void trim() {
-        while (!kept.isEmpty()
-                && (keptBytes > capacityBytes
-                        || isOld(kept.firstEntry().getValue().sinceMillis()))) {
-            keptBytes -= kept.pollFirstEntry().getValue().bytes().length;
-        }
     }
 
     private void askAll() {
@@ -189,22 +139,15 @@ public final class RecentPacks implements ObjectStore {
                 });
     }
 
-    private synchronized Pieces answer(Read read) {
-        List<byte[]> pieces = new ArrayList<>(read.ranges().size());
-        for (Range range : read.ranges()) {
-            Kept pack = kept.get(range.pack());
-            int end = range.offset() + range.length();
-            pieces.add(
-                    pack == null || end > pack.bytes().length
-                            ? NOT_KEPT
-                            : Arrays.copyOfRange(pack.bytes(), range.offset(), end));
-        }
-        return new Pieces(pieces);
+    private Pieces answer(Read read) {
+        return new Pieces(read.ranges().stream()
+                .map(range -> requireNonNullElse(kept.read(range.pack(), range.offset(), range.length()), NOT_KEPT))
+                .toList());
     }
 
     /** A claim's writer is remembered for a while after the claim has closed. */
     private void changed(String key) {
-        trim();
+        kept.trim();
         if (!key.startsWith(Claims.Claim.FAMILY.prefix())) {
             return;
         }

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Hedged<C, R> {
     private final Scheduler scheduler;
-    private final Iterator<C> candidates;
-    private final long headStartMillis;
+    private final List<C> candidates;
+    private final IntToLongFunction headStartMillis;
     private final Function<C, CompletableFuture<R>> ask;
     private final Predicate<Throwable> isFinal;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> headStart;
+    private int asked;
     private int open;
 
     /** Rises whenever a head start ends. */
@@ -30,11 +32,11 @@ public final class Hedged<C, R> {
     private Hedged(
             Scheduler scheduler,
             List<C> candidates,
-            long headStartMillis,
+            IntToLongFunction headStartMillis,
             Function<C, CompletableFuture<R>> ask,
             Predicate<Throwable> isFinal) {
         this.scheduler = scheduler;
-        this.candidates = candidates.iterator();
+        this.candidates = candidates;
         this.headStartMillis = headStartMillis;
         this.ask = ask;
         this.isFinal = isFinal;
@@ -53,6 +55,16 @@ public final class Hedged<C, R> {
             long headStartMillis,
             Function<C, CompletableFuture<R>> ask,
             Predicate<Throwable> isFinal) {
+        return first(scheduler, candidates, _ -> headStartMillis, ask, isFinal);
+    }
+
+    /** The same with a head start for the candidate at each place, over the next. */
+    public static <C, R> CompletableFuture<R> first(
+            Scheduler scheduler,
+            List<C> candidates,
+            IntToLongFunction headStartMillis,
+            Function<C, CompletableFuture<R>> ask,
+            Predicate<Throwable> isFinal) {
         if (candidates.isEmpty()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("No node can answer. Try again."));
         }
@@ -68,12 +80,12 @@ public final class Hedged<C, R> {
         int ownTurn;
         synchronized (this) {
             endHeadStart();
-            if (result.isDone() || !candidates.hasNext()) {
+            if (result.isDone() || asked == candidates.size()) {
                 return;
             }
-            candidate = candidates.next();
+            candidate = candidates.get(asked++);
             open++;
-            timer = candidates.hasNext() ? scheduler.timer(headStartMillis) : null;
+            timer = asked < candidates.size() ? scheduler.timer(headStartMillis.applyAsLong(asked - 1)) : null;
             headStart = timer;
             ownTurn = turn;
         }
@@ -109,7 +121,7 @@ public final class Hedged<C, R> {
     }
 
     private synchronized boolean wasLast() {
-        return --open == 0 && !candidates.hasNext();
+        return --open == 0 && asked == candidates.size();
     }
 
     private synchronized boolean isStill(int ownTurn) {

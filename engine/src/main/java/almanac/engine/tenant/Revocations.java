@@ -48,6 +48,7 @@ public final class Revocations {
     /** Before the first barrier, the least revision at which another node has vouched for a token. */
     private long vouchedRevision = Long.MAX_VALUE;
 
+    private volatile Runnable onNews = () -> {};
     private int turn;
 
     public Revocations(Scheduler scheduler, Catalog catalog, Members members, Calls calls) {
@@ -59,7 +60,7 @@ public final class Revocations {
 
     public void start() {
         calls.answer(CompareRevoked.class, theirs -> {
-            heard.addAll(theirs.tokens());
+            hear(theirs.tokens());
             return new Revoked(Stream.concat(heard.stream(), revokedAfter(theirs.revision()))
                     .toList());
         });
@@ -84,7 +85,19 @@ public final class Revocations {
 
     /** Takes another node's word that these have ended. */
     public void hear(List<String> ids) {
-        heard.addAll(ids);
+        if (heard.addAll(ids)) {
+            onNews.run();
+        }
+    }
+
+    /** Those that the mirror may not show. */
+    public List<String> heard() {
+        return List.copyOf(heard);
+    }
+
+    /** The one listener runs on any thread, before this node confirms a revocation that its mirror lacks. */
+    public void onNews(Runnable listener) {
+        onNews = listener;
     }
 
     /** Any thread. Ask this before the mirror, to which an id moves from here. */
@@ -106,7 +119,7 @@ public final class Revocations {
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
                         .thenAccept(theirs -> {
-                            heard.addAll(theirs.tokens());
+hear(theirs.tokens());
                             confirmed.accept(node);
                         })
                         .exceptionally(_ -> null))

@@ -1,5 +1,6 @@
 package almanac.engine.usage;
 
+import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
@@ -64,9 +65,10 @@ final class TableSizes {
         }
         Placement placement = node.placement(name);
         line.add(Use.STORED_BYTES, size.storedBytes());
-        line.add(
-                Use.COPY_BYTES,
-                size.bytesOfACopy()
-                        * Math.min(placement.copies(), placement.holders().size()));
+        Sides sides = node.members().sides();
+        for (String side : sides.all()) {
+            long holders = placement.holders().stream().filter(sides.isOn(side)).count();
+            line.add(Use.COPY_BYTES, size.bytesOfACopy() * Math.min(sides.copiesOn(side, placement.copies()), holders));
+        }
     }
 }

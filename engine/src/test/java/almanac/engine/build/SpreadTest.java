@@ -1,5 +1,6 @@
 package almanac.engine.build;
 
+import almanac.engine.copy.LateRoutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.format.bytes.Address;
@@ -23,7 +24,7 @@ class SpreadTest {
     private final Set<String> stuck = new HashSet<>();
     private final Set<String> slow = new HashSet<>();
     private final Map<String, Integer> lastSteps = new HashMap<>();
-    private final Spread spread = new Spread(node -> !down.contains(node));
+    private final Spread spread = new Spread(node -> !down.contains(node), LateRoutes.FEW_COPIES);
     private final Map<String, Integer> sent = new HashMap<>();
     private final Map<String, Set<FileRef>> received = new HashMap<>();
 

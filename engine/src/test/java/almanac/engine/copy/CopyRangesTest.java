@@ -31,7 +31,7 @@ class CopyRangesTest {
         file.add(Key.of(hash, "10.0.0.0/8".getBytes(UTF_8)), Cells.encode(List.of("us")));
         KeyedFile[] files = {KeyedFile.of(file.take(0, false).inlineBytes())};
         TableView view = new TableView(1, schema, hash, List.of(new OpenLayer(Layer.Kind.BASE, files)), null);
-        OpenFiles heap = new OpenFiles(null, null, null, null, 0, SHARE_BYTES);
+        OpenFiles heap = new OpenFiles(null, null, null, null, null, 0, SHARE_BYTES);
 
         heap.countOnHeap(SHARE_BYTES);
         assertThat(new CopyRanges(null, null, heap).complete(view, null).ranges())

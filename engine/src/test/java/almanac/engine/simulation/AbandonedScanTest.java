@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.storage.Gateways;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,8 +38,8 @@ class AbandonedScanTest {
                 FakeDisk disk = new FakeDisk(life, node.store(), files);
                 LocalTables local = new LocalTables(
                         life,
-                        new OpenFiles(life, node.files(), disk, new Residences(life, disk.memory()), 0, 0),
-                        new OpenRowSets(life, disk, new Residences(life, disk.memory()), node.store(), _ -> {}),
+                        new OpenFiles(life, node.files(), disk, new Residences(life, disk.memory()), new Gateways(life, node.calls(), node.members()), 0, 0),
+                        new OpenRowSets(life, disk, new Residences(life, disk.memory()), node.store(), new Gateways(life, node.calls(), node.members()), _ -> {}),
                         (_, _) -> {});
                 CompletableFuture<Boolean> work;
                 try (TableScan scan = TableScan.of(node, local, node.table(TABLE))) {

@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.cluster.Member;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
@@ -18,6 +19,17 @@ final class Cluster {
             new Member("serve-2", List.of(Role.SERVE), "a"),
             new Member("serve-3", List.of(Role.SERVE), "b"));
 
+    static final RemoteZones FAR = new RemoteZones(List.of("far"), 2);
+
+    /** With three serving nodes in a remote zone. */
+    static final List<Member> WITH_FAR_ZONE = Stream.concat(
+                    MEMBERS.stream(),
+                    Stream.of("far-1", "far-2", "far-3").map(id -> new Member(id, List.of(Role.SERVE), "far")))
+            .toList();
+
+    /** One way, between a node in the zone {@code far} and any other or the stores. */
+    static final long FAR_MICROS = 40_000;
+
     /** The process of the clients and of the test itself, which never fails. */
     final Life outside;
 
@@ -26,6 +38,7 @@ final class Cluster {
     /** Nodes take them in when they start. */
     Settings settings;
 
+    final RemoteZones remote;
     final int rowsPerChunk;
     final Network network;
     final FakePointers pointers;
@@ -48,12 +61,18 @@ final class Cluster {
     }
 
     Cluster(Life outside, Settings settings, int rowsPerChunk, List<Member> members) {
+        this(outside, settings, rowsPerChunk, members, RemoteZones.NONE);
+    }
+
+    Cluster(Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote) {
+        this.remote = remote;
         this.members = members;
         this.outside = outside;
         this.world = outside.world;
         this.settings = settings;
         this.rowsPerChunk = rowsPerChunk;
         network = new Network(world);
+        members.stream().filter(member -> member.zone().equals("far")).forEach(member -> network.far.add(member.id()));
         pointers = new FakePointers(world, network);
         objects = new FakeObjects(world, network);
         machines = members.stream().map(member -> new Machine(this, member)).toList();

@@ -1,5 +1,8 @@
 package almanac.engine.simulation;
 
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.Optional;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
@@ -45,6 +48,10 @@ final class FakeDisk implements MappedFiles {
 
     final FakeMemory memory;
     Consumer<String> onLoad = _ -> {};
+
+/** What a neighbour has under a name, or null. */
+BiFunction<String, String, byte[]> neighbours = (_, _) -> null;
+
     long capacityBytes = Integer.MAX_VALUE;
 
     /** Which files are never finished. */
@@ -119,14 +126,25 @@ final class FakeDisk implements MappedFiles {
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
-        return load(nameOf(file), () -> download(file)).thenApply(KeyedFile::new);
+        return load(nameOf(file), () -> download(file, route)).thenApply(KeyedFile::new);
+    }
+
+    @Override
+    public boolean wasLeft(FileRef file) {
+        return files.containsKey(nameOf(file));
+    }
+
+    /** Null unless the file is open and sound. */
+    byte[] offer(String name) {
+        byte[] bytes = open.get(name);
+        return bytes != null && Arrays.equals(files.get(name), sealed(bytes)) ? bytes.clone() : null;
     }
 
     @Override
     public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
         neighboursAsked += route.neighbours().size();
         return load(nameOf(file), () -> {
-            byte[] stored = download(file);
+            byte[] stored = download(file, RowFile.needsUpgrade(file) ? Route.STORE : route);
             file.verify(MemorySegment.ofArray(stored));
             return RowFile.needsUpgrade(file) ? written(output -> RowFile.upgrade(file, stored, hash, output)) : stored;
         });
@@ -153,7 +171,7 @@ final class FakeDisk implements MappedFiles {
     public CompletableFuture<MemorySegment> find(String name, List<String> neighbours, long expectedBytes) {
         neighboursAsked += neighbours.size();
         return load(name, () -> {
-            throw new MissingObjectException(name);
+            return fromAny(neighbours, name).orElseThrow(() -> new MissingObjectException(name));
         });
     }
 
@@ -313,6 +331,14 @@ final class FakeDisk implements MappedFiles {
                 opening.remove(name);
             }
         });
+    }
+
+    private Optional<byte[]> fromAny(List<String> sources, String name) {
+        return sources.stream().map(source -> neighbours.apply(source, name)).filter(Objects::nonNull).findFirst();
+    }
+
+    private byte[] download(FileRef file, Route route) {
+        return fromAny(route.neighbours(), nameOf(file)).orElseGet(() -> download(file));
     }
 
     private byte[] download(FileRef file) {

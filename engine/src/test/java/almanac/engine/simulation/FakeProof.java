@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import java.util.function.LongSupplier;
 import almanac.engine.port.Proof;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
@@ -7,6 +8,8 @@ import java.util.Optional;
 /** One machine's memory, until its next reboot. The folder tells nothing, as if it were always rolled back. */
 public final class FakeProof implements Proof {
     int machine;
+
+    LongSupplier uptime = () -> 0;
 
     private byte[] memory;
 
@@ -25,6 +28,11 @@ public final class FakeProof implements Proof {
     public int machine() {
         return machine;
     }
+
+    @Override
+    public long uptimeMillis() {
+return uptime.getAsLong();
+}
 
     @Override
     public boolean coversFolder(long era, long revision) {

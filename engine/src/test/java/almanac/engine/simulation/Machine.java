@@ -70,19 +70,22 @@ final class Machine {
         Node node = Node.of(
                 id,
                 cluster.members,
+cluster.remote,
                 cluster.settings,
                 started,
                 store,
-                cluster.pointers.portOf(started, role == Role.SERVE ? id : null),
+                cluster.pointers.portOf(started, role == Role.SERVE && !cluster.remote.has(member.zone()) ? id : null),
                 peers);
         life = started;
         FakeDisk before = disk;
         disk = new FakeDisk(life, store, files);
+disk.neighbours = (neighbour, name) -> offeredBy(started, cluster.machine(neighbour), name);
         if (before != null) {
             disk.shelved.putAll(before.shelved);
         }
         disk.memory.bytes = fileMemoryBytes;
         parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
+        proof.uptime = cluster.world::nowMillis;
         engine = new Engine(node, "admin", budgetBytes, parser, disk, proof);
         if (cluster.fleet != null) {
             cluster.fleet.enrol(this, node);
@@ -144,6 +147,16 @@ final class Machine {
                 cluster.world.after(network.delay(), () -> to.answer(reply, () -> to.engine.receive(message)));
             }
         });
+    }
+
+    /** Null if it isn't open there. As yet only the nodes of remote zones pass files on. */
+    private byte[] offeredBy(Life asker, Machine neighbour, String name) {
+        if (!cluster.remote.has(member.zone())) {
+            return null;
+        }
+        return asker.await(cluster.network
+                .<byte[]>call(asker, neighbour.id, "offer " + name, 2000, reply -> neighbour.answer(reply, () -> CompletableFuture.completedFuture(neighbour.disk.offer(name))))
+                .exceptionally(_ -> null));
     }
 
     private <T> void answer(CompletableFuture<T> reply, Supplier<CompletableFuture<T>> work) {

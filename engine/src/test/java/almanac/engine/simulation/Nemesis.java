@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import java.util.Collections;
 import almanac.engine.core.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +40,9 @@ final class Nemesis {
         kinds.removeIf(_ -> dice.chance(0.3));
         kinds.add(this::slowDown);
         kinds.add(this::breakScratchDisk);
+        if (!cluster.network.far.isEmpty()) {
+            kinds.addAll(Collections.nCopies(3, this::cutOffFarZone));
+        }
     }
 
     /** For so long, crashes or pauses either end of some of the messages by which differences, merges and folds proceed. */
@@ -135,6 +139,16 @@ final class Nemesis {
         List<String> endpoints = dice.shuffled(cluster.endpoints());
         int split = 1 + dice.below(endpoints.size() - 1);
         cut(endpoints.subList(0, split), endpoints.subList(split, endpoints.size()));
+    }
+
+    /** Half of the time, a node there also restarts meanwhile. */
+    private void cutOffFarZone() {
+        List<String> far = List.copyOf(cluster.network.far);
+        cut(far, cluster.endpoints().stream().filter(other -> !far.contains(other)).toList());
+        if (dice.chance(0.5)) {
+            outside.sleep(dice.between(0, 2000));
+            crash(cluster.machine(dice.among(far)));
+        }
     }
 
     /** Cuts a node off from some of the others, or from one of the stores. */

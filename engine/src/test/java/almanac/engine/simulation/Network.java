@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import java.util.LinkedHashSet;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import java.util.ArrayList;
@@ -47,6 +48,10 @@ final class Network {
     }
 
     Weather weather = Weather.CALM;
+
+/** The nodes that are {@link Cluster#FAR_MICROS} away from all else. */
+final Set<String> far = new LinkedHashSet<>();
+
     private final World world;
     private final List<Hold> holds = new ArrayList<>();
     private final Set<List<String>> cuts = new HashSet<>();
@@ -77,6 +82,10 @@ final class Network {
 
     void mend(String from, String to) {
         cuts.remove(List.of(from, to));
+    }
+
+    boolean crosses(Message message) {
+        return far.contains(message.from()) != far.contains(message.to());
     }
 
     long delay() {
@@ -137,7 +146,7 @@ final class Network {
             lose.run();
             world.after(world.dice.between(0, world.dice.oneOf(MAX_LATE_MICROS / 10, MAX_LATE_MICROS)), deliver);
         } else {
-            world.after(delay(), deliver);
+            world.after(delay() + (crosses(message) ? Cluster.FAR_MICROS : 0), deliver);
         }
     }
 }

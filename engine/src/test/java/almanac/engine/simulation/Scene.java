@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.cluster.RemoteZones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,8 +69,12 @@ final class Scene {
     Machine front;
 
     private Scene(Life outside, Settings settings, int rowsPerChunk, List<Member> members) {
+        this(outside, settings, rowsPerChunk, members, RemoteZones.NONE);
+    }
+
+    private Scene(Life outside, Settings settings, int rowsPerChunk, List<Member> members, RemoteZones remote) {
         this.outside = outside;
-        cluster = new Cluster(outside, settings, rowsPerChunk, members);
+        cluster = new Cluster(outside, settings, rowsPerChunk, members, remote);
         network = cluster.network;
         auditor = new Auditor(cluster);
         ledger = auditor.ledger(TABLE);
@@ -103,6 +108,12 @@ final class Scene {
                         Cluster.MEMBERS.stream(), Stream.of(new Member("serve-4", List.of(Role.SERVE), "b")))
                 .toList();
         World.run(1, outside -> script.accept(new Scene(outside, settings, 50, members)));
+    }
+
+    /** The same with other members. Those in the zone {@code far} are 80 ms away. */
+    static void distant(List<Member> members, RemoteZones remote, Consumer<Scene> script) {
+        Settings settings = settings(SHORT_HISTORY_MILLIS, SHORT_HISTORY_MILLIS, NIGHTLY);
+        World.run(1, outside -> script.accept(new Scene(outside, settings, 50, members, remote)));
     }
 
     /** With such sizes, at which a few hundred edits are many, and the default history. */

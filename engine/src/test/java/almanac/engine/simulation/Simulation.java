@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.Settings;
 import almanac.engine.task.Tasks;
@@ -24,9 +25,20 @@ final class Simulation {
             boolean isNightly,
             boolean hasFeeds,
             Map<String, Integer> tally) {
+        this(outside, hasFaults, isDear, isNightly, hasFeeds, RemoteZones.NONE, tally);
+    }
+
+    private Simulation(
+            Life outside,
+            boolean hasFaults,
+            boolean isDear,
+            boolean isNightly,
+            boolean hasFeeds,
+            RemoteZones remote,
+            Map<String, Integer> tally) {
         this.outside = outside;
         this.dice = outside.world.dice;
-        this.cluster = new Cluster(outside, settings(dice, isNightly), dice.oneOf(3, 12, 1000));
+        this.cluster = new Cluster(outside, settings(dice, isNightly), dice.oneOf(3, 12, 1000), remote.names().isEmpty() ? Cluster.MEMBERS : Cluster.WITH_FAR_ZONE, remote);
         if (isDear) {
             cluster.objects.becomeBucket(cluster);
         }
@@ -61,6 +73,15 @@ final class Simulation {
             Upgrader upgrader = new Upgrader(story.work);
             story.keepBusy(1, 1200, upgrader::step);
             story.onceCalm = upgrader::finish;
+            story.play();
+        });
+    }
+
+    /** Such a story with a remote zone, 80 ms away, that is cut off now and then. Every fourth has purges too. */
+    static void runWithRemoteZone(long seed, Map<String, Integer> tally) {
+        World.run(seed, outside -> {
+            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 < 2, false, Cluster.FAR, tally);
+            story.keepBusy(seed % 4 == 1 ? 1 : 0, 3000, new Purger(story.work)::step);
             story.play();
         });
     }

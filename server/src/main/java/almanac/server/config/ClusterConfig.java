@@ -1,5 +1,6 @@
 package almanac.server.config;
 
+import almanac.engine.cluster.RemoteZones;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Membership;
@@ -194,6 +195,22 @@ public record ClusterConfig(
 
     public Policy policy() {
         return new Policy((int) setting("pointer_voters", 0), 1000 * setting("replace_after_seconds", 600));
+    }
+
+    public RemoteZones remoteZones() {
+        return RemoteZones.parse(
+                settings.getOrDefault("remote_zones", ""), (int) setting("remote_copies", RemoteZones.DEFAULT_COPIES));
+    }
+
+    /** Whether that node mirrors only the tables that it holds. */
+    public boolean followsShare(NodeConfig node) {
+        return remoteZones().followsShare(node.member());
+    }
+
+    public void requireSoundRemoteZones() {
+        remoteZones().objectionTo(nodes.stream().map(NodeConfig::member).toList()).ifPresent(objection -> {
+            throw new ClusterException(objection);
+        });
     }
 
     /** With a bucket, store nodes are not needed. */

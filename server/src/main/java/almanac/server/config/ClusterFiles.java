@@ -83,6 +83,7 @@ public final class ClusterFiles {
                                 .formatted(other.id(), other.host()));
             }
         }
+        cluster.plus(next).requireSoundRemoteZones();
         return next;
     }
 
@@ -93,6 +94,7 @@ public final class ClusterFiles {
         }
         ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), nodes, settings);
         config.requireEveryRole();
+config.requireSoundRemoteZones();
         for (NodeConfig node : nodes) {
             if (Files.exists(config.folderOf(node))) {
                 throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "

@@ -36,6 +36,16 @@ public final class KnownSettings {
             new Setting("upload_idle_seconds", UP_TO_TEN_YEARS, "86400", "When an idle upload in parts is aborted."),
             new Setting("default_copies", number(1, 1000), "3", "How many copies a new table gets."),
             new Setting(
+                    "remote_zones",
+                    TEXT,
+                    "None",
+                    "The zones that are far away and only serve, separated by commas. No commit waits for them."),
+            new Setting(
+                    "remote_copies",
+                    number(1, 1000),
+                    "2",
+                    "How many copies of each table a remote zone has, beyond the table's `copies`."),
+            new Setting(
                     "default_shards",
                     new Values("auto, or a power of two from 1 to 256", SHARD_COUNTS::contains),
                     "auto",

@@ -87,7 +87,7 @@ public record NodeConfig(
         return url.getHost();
     }
 
-    /** Such a node mirrors only the tables that it holds. */
+    /** Outside a remote zone, such a node mirrors only the tables that it holds. */
     public boolean followsShare() {
         return Member.followsShare(roles);
     }

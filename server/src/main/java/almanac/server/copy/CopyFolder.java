@@ -178,6 +178,11 @@ public final class CopyFolder implements MappedFiles {
     }
 
     @Override
+    public boolean wasLeft(FileRef file) {
+        return inherited.contains(pathOf(nameOf(file)));
+    }
+
+    @Override
     public CompletableFuture<MemorySegment> openRows(FileRef file, KeyHash hash, Route route) {
         return load(
                 nameOf(file),

@@ -72,7 +72,7 @@ final class PlacementRoutes {
                 .run(() -> Tasks.attempt("barrier", catalog::sync))
                 .completeOnTimeout(false, BARRIER_MILLIS, TimeUnit.MILLISECONDS)
                 .thenCompose(_ -> {
-                    if (!catalog.hasSynced()) {
+                    if (!catalog.servesLookups()) {
                         throw NodeRoutes.notCaughtUp();
                     }
                     Executor workers = exchange.capacity.workers();
@@ -89,14 +89,20 @@ final class PlacementRoutes {
 
     private List<Map<String, Object>> nodes() {
         return roster.current().with(Role.SERVE).stream()
-                .map(PlacementRoutes::describe)
+                .map(this::describe)
                 .toList();
     }
 
-    private static Map<String, Object> describe(NodeConfig node) {
+    private Map<String, Object> describe(NodeConfig node) {
         Map<String, Object> described = fields("id", node.id(), "url", node.url(), "resp_port", node.respPort());
         if (node.zone() != null) {
             described.put("zone", node.zone());
+        }
+        if (engine.node().members().sides().isRemote(node.id())) {
+            described.put("remote", true);
+        }
+        if (node.id().equals(engine.node().id())) {
+            described.put("answered", true);
         }
         return described;
     }

@@ -51,6 +51,12 @@ public record ServingProof(ProofFolder folder, Witness witness) implements Proof
         return new SecureRandom().nextInt();
     }
 
+    /** On Linux this is the kernel's monotonic clock. */
+    @Override
+    public long uptimeMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+
     @Override
     public boolean coversFolder(long era, long revision) {
         Point seen = witness.point();

@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import almanac.server.config.ClusterException;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -119,10 +120,13 @@ public final class RunningNode implements AutoCloseable {
             scheduler.addPartitions((int) cluster.setting("commit_threads", editThreads));
         }
         Roster roster = own(new Roster(cluster, self.id()));
+        cluster.remoteZones().objectionTo(roster.members()).ifPresent(objection -> {
+            throw new ClusterException(objection);
+        });
         PeerNetwork network = PeerNetwork.of(roster.contacts(), self);
         Witness witness = new Witness(marked);
         network.speakFor(witness::eraId);
-        CompressingStore store = ObjectStores.open(roster.current(), network, scheduler.troubles());
+        CompressingStore store = ObjectStores.open(roster.current(), network, scheduler.troubles(), self.zoneOrNone());
         Needs.proveZstd(folder);
         Vertx peerLoop = PeerNetwork.eventLoops(1);
         Witnesses witnesses = new Witnesses(network, peerLoop);
@@ -151,7 +155,7 @@ public final class RunningNode implements AutoCloseable {
 
         HttpPeers peers = new HttpPeers(roster.contacts(), network, peerLoop);
         RemotePointerStore pointers =
-                new RemotePointerStore(roster.contacts(), network, self.followsShare() ? self.id() : null);
+                new RemotePointerStore(roster.contacts(), network, cluster.followsShare(self) ? self.id() : null);
         NodeIdentity identity = new NodeIdentity(
                 self,
                 network,
@@ -164,6 +168,7 @@ public final class RunningNode implements AutoCloseable {
         Node shared = Node.of(
                 self.id(),
                 roster.members(),
+cluster.remoteZones(),
                 settings(cluster, heap),
                 scheduler,
                 identity.store(),

@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import java.util.Objects;
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.engine.members.Wait;
@@ -21,10 +22,16 @@ import java.util.stream.Stream;
  * something is amiss, and otherwise {@code ok}.
  */
 record Verdict(StandIns nodes, List<Wait> waits) {
+    /** From then on a copy's answers are labelled stale. */
+    private static final long STALE_MILLIS = 5000;
+
     Map<String, Object> status() {
         List<String> outages = outages();
         List<String> reasons = new ArrayList<>(outages);
         nodes.cluster().nodes().forEach(node -> flawOf(node).ifPresent(reasons::add));
+        ClusterConfig cluster = nodes.cluster();
+        cluster.remoteZones().objectionTo(cluster.nodes().stream().map(NodeConfig::member).toList()).ifPresent(objection -> reasons.add(objection + "."));
+        cluster.remoteZones().names().forEach(zone -> flawOfRemote(zone).ifPresent(reasons::add));
         waits.forEach(wait -> reasons.add(wait.text()));
         obstacles()
                 .forEach(name -> reasons.add(
@@ -93,6 +100,21 @@ record Verdict(StandIns nodes, List<Wait> waits) {
 
     private static boolean isStalled(Report report) {
         return Boolean.TRUE.equals(report.details().get(NodeStatus.DISK_STALLED));
+    }
+
+    private Optional<String> flawOfRemote(String zone) {
+        List<String> ids = nodes.cluster().nodes().stream().filter(node -> node.zoneOrNone().equals(zone)).map(NodeConfig::id).toList();
+        List<Report> reports = ids.stream().map(nodes.reports()::get).filter(Objects::nonNull).toList();
+        if (!ids.isEmpty() && reports.isEmpty()) {
+            return Optional.of("The remote zone " + zone + " is away.");
+        }
+        long lagMillis = reports.stream()
+                .mapToLong(report -> StandIns.detail(report, "serve", "lag_ms") instanceof Number lag ? lag.longValue() : 0)
+                .max()
+                .orElse(0);
+        return lagMillis > STALE_MILLIS
+                ? Optional.of("The remote zone " + zone + " is " + lagMillis / 1000 + " s behind.")
+                : Optional.empty();
     }
 
     private Optional<String> flawOf(NodeConfig node) {

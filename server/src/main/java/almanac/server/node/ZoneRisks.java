@@ -42,6 +42,9 @@ record ZoneRisks(
         List<String> risks = risks(zone);
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("zone", zone);
+        if (cluster.remoteZones().has(zone)) {
+            status.put("remote", true);
+        }
         status.put("safe_to_lose", risks.isEmpty());
         status.put("risks", risks);
         return status;

@@ -15,14 +15,14 @@ public final class ObjectStores {
 
     /** A bucket if any {@code s3_} setting is there, and otherwise the cluster's own store nodes. */
     public static CompressingStore open(ClusterConfig cluster, PeerNetwork network) {
-        return open(cluster, network, new Troubles(System::currentTimeMillis));
+        return open(cluster, network, new Troubles(System::currentTimeMillis), "");
     }
 
-    /** For a node, which shows its troubles in its status too. */
-    public static CompressingStore open(ClusterConfig cluster, PeerNetwork network, Troubles troubles) {
+    /** For a node, which shows its troubles in its status too, and has a zone. */
+    public static CompressingStore open(ClusterConfig cluster, PeerNetwork network, Troubles troubles, String zone) {
         ClosableObjectStore store = usesS3(cluster)
                 ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()), troubles)
-                : new ReplicatedObjectStore(cluster, network);
+                : new ReplicatedObjectStore(cluster, network, zone);
         return new CompressingStore(store, CompressingStore.isWanted(cluster, usesS3(cluster)));
     }
 

@@ -1,5 +1,6 @@
 package almanac.server.s3;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import almanac.engine.core.AlmanacException;
@@ -56,6 +57,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(1, MILLISECONDS, Runnable::run);
     private static final long FULL_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** No server stops and comes back without its volume in so short a time. */
+    private static final long BESIDE_NANOS = Duration.ofMillis(250).toNanos();
+
     private record Connections(S3Client client, ExecutorService threads, Duration patience) {
         Connections(S3Settings settings, String name, int count, Duration silence, Duration patience) {
             this(settings.client(count, silence), Threads.pool(name, count), patience);
@@ -83,6 +87,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
+    private final MarkSightings sightings = new MarkSightings(this::lookForMark);
     private volatile boolean mayHideSegments = true;
     /** Whether the last put was forbidden, as with keys that can only read. Meanwhile reads prove nothing. */
     private volatile boolean isDenied;
@@ -121,15 +126,33 @@ public final class S3ObjectStore implements ClosableObjectStore {
         // Not fromBytes, which copies the array.
         RequestBody body =
                 RequestBody.fromContentProvider(() -> open(content), content.length(), "application/octet-stream");
-        return run(lane, name, client -> {
-            put(client, name, body, lane);
-            mark.requireStillThere(client, limit(lane));
+        if (lane == Lane.BULK || !mark.isExpected()) {
+            return run(lane, name, client -> {
+                put(client, name, body, limit(lane));
+                mark.requireStillThere(client, limit(lane));
+            });
+        }
+        long askedNanos = System.nanoTime();
+        AtomicInteger attempts = new AtomicInteger();
+        CompletableFuture<Boolean> savedAtOnce = call(lane, name, client -> {
+            put(client, name, body, limit(lane).andThen(request -> request.putExecutionAttribute(Attempts.COUNTER, attempts)));
+            return attempts.get() == 1 && System.nanoTime() - askedNanos < BESIDE_NANOS;
+        });
+        CompletableFuture<Void> seen = sightings.next();
+        // A put that was slow or sent again may have met another server than an earlier look did.
+        return savedAtOnce.thenCompose(atOnce -> atOnce ? seen : lookForMark(() -> {}));
+    }
+
+    private CompletableFuture<Void> lookForMark(Runnable beforeSending) {
+        return run(Lane.PROMPT, BucketMark.NAME, client -> {
+            beforeSending.run();
+            mark.requireStillThere(client, limit(Lane.PROMPT));
         });
     }
 
-    private void put(S3Client client, String name, RequestBody body, Lane lane) {
+    private void put(S3Client client, String name, RequestBody body, Consumer<AwsRequestOverrideConfiguration.Builder> options) {
         try {
-            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
+            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(options), body);
             isDenied = false;
         } catch (S3Exception e) {
             if (isOverQuota(e)) {
@@ -147,7 +170,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
 
     private CompletableFuture<?> probe() {
         return isDenied
-                ? run(Lane.PROMPT, PROBE, client -> put(client, PROBE, RequestBody.empty(), Lane.PROMPT))
+                ? run(Lane.PROMPT, PROBE, client -> put(client, PROBE, RequestBody.empty(), limit(Lane.PROMPT)))
                 : get(ObjectNames.PACKS + "probe", 0, 0, Lane.PROMPT);
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One put: sent to all of the object's holders, and done when a majority has saved it. The last holder carries on
  * alone. One that trails by too much is left to repair, unless the put turns out to need it.
  *
- * <p>A large bulk object is sent to the least busy holder, and the next pulls it from there. So an upload crosses its builder's
+ * <p>A large bulk object is sent to the least busy holder, in the sender's zone if there is one, and the next pulls it from there. So an upload crosses its builder's
  * link once. If that fails, the object is sent directly. A last holder that is busy is asked only if the second is late. Otherwise repair brings it
  * the object, a few at a time, so that the puts which do wait for a slow node don't share it with many that don't.
  */
@@ -53,6 +53,7 @@ final class MajorityPut {
     private final int length;
     private final int majority;
     private final List<Replica> holders;
+    private final Placement placement;
     private final List<Replica> sending = new ArrayList<>();
     private final List<Replica> heldBack = new ArrayList<>();
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -81,6 +82,7 @@ final class MajorityPut {
         this.length = content.length();
         this.majority = placement.majority();
         this.holders = placement.holders(name);
+this.placement = placement;
     }
 
     /** The result says whether every call has finished reading the content. */
@@ -104,7 +106,7 @@ final class MajorityPut {
     private @Nullable Replica leastBusyBesides(@Nullable Replica other) {
         return holders.stream()
                 .filter(holder -> !holder.equals(other) && holder.isResponsive() && !isBehind(holder))
-                .min(Comparator.comparingLong(holder -> holder.burden(length)))
+                .min(Comparator.comparing((Replica holder) -> !placement.isNear(holder)).thenComparingLong(holder -> holder.burden(length)))
                 .orElse(null);
     }
 

@@ -1,5 +1,7 @@
 package almanac.server.store;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
@@ -23,9 +25,16 @@ final class Placement {
     private final Rendezvous<Replica> listed;
     private final List<Rendezvous<String>> former;
     private final int listNumber;
+    private final String zone;
 
-    /** What has been seen of each node carries over from the placement before, if there is one. */
+    /** What has been seen of each node carries over from the placement before, if there is one. So does the caller's zone. */
     Placement(ClusterConfig cluster, @Nullable Placement before) {
+        this(cluster, before, before == null ? "" : before.zone);
+    }
+
+    /** @param zone the caller's, or empty */
+    Placement(ClusterConfig cluster, @Nullable Placement before, String zone) {
+        this.zone = zone;
         epoch = cluster.stores();
         ids = epoch.list();
         List<NodeConfig> members = cluster.named(epoch.ids());
@@ -79,6 +88,28 @@ final class Placement {
         return unlisted.isEmpty()
                 ? ranked
                 : Stream.concat(ranked.stream(), unlisted.stream()).toList();
+    }
+
+    /** The same, but of the holders those in the caller's zone come first. */
+    List<Replica> nearFirst(String name) {
+        List<Replica> ranked = ranked(name);
+        if (zone.isEmpty()) {
+            return ranked;
+        }
+        List<Replica> sorted = new ArrayList<>(ranked);
+        sorted.subList(0, replicas()).sort(Comparator.comparing(holder -> !isNear(holder)));
+        return sorted;
+    }
+
+    boolean isNear(Replica replica) {
+        return !zone.isEmpty() && zone.equals(replica.node().zoneOrNone());
+    }
+
+    /** Null unless just one of the object's holders is in the caller's zone, and others are not. */
+    @Nullable
+    Replica onlyNearHolder(String name) {
+        List<Replica> near = holders(name).stream().filter(this::isNear).toList();
+        return near.size() == 1 && replicas() > 1 ? near.getFirst() : null;
     }
 
     boolean holds(String id, String name) {

@@ -1,5 +1,7 @@
 package almanac.server.store;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.FairQueue;
 import almanac.engine.port.ObjectStore;
@@ -31,6 +33,11 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     private static final int SHORT_PUT_BYTES = 4 << 20;
 
+    /** For the last replica of a new object to arrive in the caller's zone. Repair brings it if the put didn't. */
+    private static final long NEAR_REPLICA_MILLIS = 5000;
+
+    private static final long NEAR_REPLICA_PAUSE_MILLIS = 50;
+
     private volatile Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -51,8 +58,13 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final ExecutorService streams = Threads.pool(16, Threads.yielding("store-stream"));
 
     public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network) {
+        this(cluster, network, "");
+    }
+
+    /** @param zone the caller's, whose replicas it prefers */
+    public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network, String zone) {
         int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-        placement = new Placement(cluster, null);
+        placement = new Placement(cluster, null, zone);
         promptLoops = PeerNetwork.eventLoops(2);
         bulkLoops = PeerNetwork.bulkEventLoops(transferLoops + 1);
         promptPuts = new Line(promptLoops, Lane.PROMPT, network);
@@ -245,19 +257,41 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private boolean streamFromAny(Search search, boolean hasty, String name, long length, Sink sink) {
         for (Replica next = search.next(Replica::streamsWell); next != null; next = search.next(Replica::streamsWell)) {
             boolean dispensable = hasty && (search.hasUnasked() || search.isProvenMissing());
-            Wire.Found found = Downloads.fetch(nextTransferLine(), next, name, dispensable, source -> {
+            Replica asked = next;
+            Supplier<Wire.Found> fetch = () -> Downloads.fetch(nextTransferLine(), asked, name, dispensable, source -> {
                 SealedReader reader = new SealedReader(name, source);
                 if (reader.seal().length() != length) {
                     throw ObjectRules.outside(name, 0, length);
                 }
                 reader.readContent(sink::accept);
             });
+            Wire.Found found = fetch.get();
+            if (found == Wire.Found.NO && hasty && next.equals(placement.onlyNearHolder(name)) && exists(name)) {
+                found = onceItHasArrived(next, fetch);
+            }
             if (found == Wire.Found.YES) {
                 return true;
             }
             search.record(next, found);
         }
         return false;
+    }
+
+    private boolean exists(String name) {
+        return get(name, 0, 0, Lane.BULK).handle((_, failure) -> failure == null).join();
+    }
+
+    /** A put ends with a majority. Fetching from those would send the object to this zone a second time, and slow the first. */
+    private static Wire.Found onceItHasArrived(Replica near, Supplier<Wire.Found> fetch) {
+        for (long waited = 0; waited < NEAR_REPLICA_MILLIS && near.streamsWell(); waited += NEAR_REPLICA_PAUSE_MILLIS) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NEAR_REPLICA_PAUSE_MILLIS));
+            Wire.Found found = fetch.get();
+            if (found != Wire.Found.NO) {
+                return found;
+            }
+        }
+        near.noteStalledStream();
+        return Wire.Found.NO;
     }
 
     private Line nextTransferLine() {

@@ -28,7 +28,7 @@ final class Search {
     Search(Placement placement, String name) {
         this.placement = placement;
         this.name = name;
-        this.ranked = placement.ranked(name);
+        this.ranked = placement.nearFirst(name);
     }
 
     /** The best node not yet asked, preferring responsive ones. The others are asked only if the verdict needs them. */

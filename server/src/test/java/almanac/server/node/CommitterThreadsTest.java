@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import almanac.engine.cluster.RemoteZones;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -228,6 +229,7 @@ class CommitterThreadsTest {
         Node node = Node.of(
                 ID,
                 List.of(new Member(ID, List.of(Role.COMMIT))),
+                RemoteZones.NONE,
                 settings,
                 scheduler,
                 objects,
