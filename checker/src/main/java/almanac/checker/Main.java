@@ -66,7 +66,7 @@ public final class Main {
                             names = "--layout",
                             defaultValue = "SEPARATE",
                             description =
-                                    "13 processes (SEPARATE), 3 with every role (COMBINED), or 9 in three zones (ZONES).")
+                                    "13 processes (SEPARATE), 3 with every role (COMBINED), 9 in three zones (ZONES), or 3 and a remote zone of 3 (REMOTE).")
                     Layout layout,
             @Option(
                             names = "--edit-factor",

@@ -47,7 +47,9 @@ public final class LocalCluster implements AutoCloseable {
         /** Three processes that each have every role, for a small machine. */
         COMBINED,
         /** Three zones, each with two store nodes and two serving nodes, in three processes. */
-        ZONES;
+        ZONES,
+        /** Three processes with every role, and three serving nodes in a remote zone, though at no distance. */
+        REMOTE;
 
         /** As {@code cluster init} takes them. */
         private List<String> nodes() {
@@ -58,6 +60,10 @@ public final class LocalCluster implements AutoCloseable {
                     Stream.of("a", "b", "c")
                             .flatMap(zone -> Stream.of("pointer,store,commit,build", "store,serve", "serve")
                                     .map(roles -> "127.0.0.1=" + roles + "@" + zone))
+                            .toList();
+                case REMOTE ->
+                    Stream.of(COMBINED.nodes(), Collections.nCopies(3, "127.0.0.1=serve@far"), List.of("--set=remote_zones=far"))
+                            .flatMap(List::stream)
                             .toList();
             };
         }

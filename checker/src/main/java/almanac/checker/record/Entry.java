@@ -1,5 +1,6 @@
 package almanac.checker.record;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -39,6 +40,9 @@ public sealed interface Entry {
             return reply.path("version").asLong(-1);
         }
     }
+
+    /** The nodes in remote zones, each with its zone. */
+    record Remote(Map<String, String> zones) implements Entry {}
 
     /** A fault, from its start until it was undone. */
     record Fault(String kind, List<String> nodes, long startMicros, long endMicros) implements Entry {}

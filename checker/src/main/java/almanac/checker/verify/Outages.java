@@ -23,6 +23,9 @@ final class Outages {
     private static final String UPGRADE = "upgrade";
     private static final String LOST_ZONE = "lose-zone";
 
+    /** A remote zone is cut off from all other nodes. */
+    static final String CUT_ZONE = "cut-zone";
+
     /** Faults that leave a copy of every table, and no reason to turn a lookup away. */
     private static final Set<String> SPARE_COPIES = Set.of(
             "pointers-down",
@@ -40,6 +43,7 @@ final class Outages {
             "s3-throttled",
             "heavy-tenant",
             "surge",
+CUT_ZONE,
             LOST_ZONE);
 
     /** Changes in which a copy goes only once its successor has caught up. */
@@ -79,7 +83,7 @@ final class Outages {
             if (fault.kind().equals(UPGRADE)) {
                 checkLibrary(fault, during, report);
             }
-            if (fault.kind().equals(LOST_ZONE)) {
+            if (fault.kind().equals(LOST_ZONE) || fault.kind().equals(CUT_ZONE)) {
                 checkWritesGoOn(fault, during, report);
             }
             if (fault.kind().equals(FILLING_DISKS)) {

@@ -33,6 +33,7 @@ public enum Promise {
     PLANNED_STOPS("A planned stop fails no lookup of the client library, nor one sent to another node"),
     EDITS_GO_ON("As the store's disks fill, uploads are refused and edits are not"),
     ZONE_MAY_BE_LOST("Edits and uploads go on without a zone that is safe to lose"),
+    OWN_SIDE("No lookup leaves a side that has a live copy at its version"),
     BACKUP_HOLDS("A recovered cluster is the lost one at one moment of the backup"),
     NO_VERSION_TWICE("A recovered cluster gives out no version of the lost one"),
     REVOKED("A revoked token stays revoked"),
@@ -64,6 +65,7 @@ public enum Promise {
                     PLANNED_STOPS,
                     EDITS_GO_ON,
                     ZONE_MAY_BE_LOST,
+OWN_SIDE,
                     RECOVERY -> Finding.Kind.UNANSWERED;
             default -> Finding.Kind.WRONG;
         };

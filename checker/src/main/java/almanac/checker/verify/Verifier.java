@@ -69,6 +69,9 @@ public final class Verifier {
         only(Entry.Missed.class, record)
                 .forEach(missed -> report.saw("missed: " + missed.kind() + ", since " + missed.reason()));
         Outages.check(only(Fault.class, record), calls, report);
+        only(Entry.Remote.class, record).stream()
+                .filter(remote -> !remote.zones().isEmpty())
+                .forEach(remote -> new Sides(remote.zones(), only(Fault.class, record)).check(calls, report));
         return report;
     }
 

@@ -1,5 +1,7 @@
 package almanac.checker.workload;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import almanac.checker.record.Json;
 import almanac.client.Authorities;
 import java.io.IOException;
@@ -45,6 +47,14 @@ public record Cluster(Path file, List<Node> nodes, String adminToken, JsonNode s
         } catch (IOException | NoSuchAlgorithmException e) {
             throw new IllegalStateException("Can't trust " + authority, e);
         }
+    }
+
+    /** The zone of each node that is in a remote one. */
+    public Map<String, String> remoteZones() {
+        List<String> remote = List.of(settings.path("remote_zones").asString("").strip().split("\\s*,\\s*"));
+        return nodes.stream()
+                .filter(node -> !node.zone().isEmpty() && remote.contains(node.zone()))
+                .collect(Collectors.toMap(Node::id, Node::zone));
     }
 
     public long historySeconds() {
