@@ -2,6 +2,7 @@
 from rig import *
 from judge import *
 os.environ['ALMANAC_JAVA_OPTIONS'] = '-Xmx900m -XX:+UseG1GC'
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the rig is taken down
 SMALL = [f's{i}' for i in range(8)]
 def settle(r, table, via, **settings):
     code, reply = r.call(via, 'PATCH', T + table, settings); assert code == 200, reply

@@ -24,7 +24,7 @@ import almanac.engine.port.PointerStore.Changes;
  */
 final class SavedMap {
     private static final int FORMAT_VERSION = 1;
-    private static final long SILENCE_MILLIS = 500;
+    private static final long SILENCE_MILLIS = 1000;
     private static final int PAGE_RECORDS = 1000;
 
     /** @param revoked the tokens of whose end only other nodes have told */

@@ -1,5 +1,6 @@
 package almanac.engine.place;
 
+import java.util.HashSet;
 import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Draining;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class UsableNodes {
     private final Node node;
     private final Members members;
     private final Map<String, Long> downSinceMillis = new HashMap<>();
+    private final Set<String> keeping = new HashSet<>();
     private Set<String> silentZones = Set.of();
 
     UsableNodes(Node node) {
@@ -44,7 +46,7 @@ final class UsableNodes {
                 .forEach(live -> silent.remove(members.zoneOf(live)));
         for (String server : servers) {
             String zone = members.zoneOf(server);
-            // The nodes of a zone come back one by one.
+            // The nodes of a zone come back one by one, so each gets its time anew.
             if (members.isLive(server) || (silentZones.contains(zone) && !silent.contains(zone))) {
                 downSinceMillis.remove(server);
             } else {
@@ -65,13 +67,16 @@ final class UsableNodes {
         int copies = members.sides().copiesOn(name, Placement.DEFAULT.copies());
         for (String server : staying) {
             long downMillis = node.nowMillis() - downSinceMillis.getOrDefault(server, node.nowMillis());
-            if (downMillis <= node.settings().lostNodeMillis()) {
-                continue;
+            boolean isLost = downMillis > node.settings().lostNodeMillis();
+            if (isLost && silentZones.contains(members.zoneOf(server))) {
+                keeping.add(server);
+            } else if (isLost || members.isLive(server)) {
+                keeping.remove(server);
             }
-            if (silentZones.contains(members.zoneOf(server))) {
+            if (keeping.contains(server)) {
                 usable.remove(server);
                 kept.add(server);
-            } else if (usable.size() > copies) {
+            } else if (isLost && usable.size() > copies) {
                 // With nowhere else to put its copies, a node isn't given up.
                 usable.remove(server);
             }

@@ -29,7 +29,7 @@ public final class Gateways {
     private static final long FETCH_MILLIS = 600_000;
 
     /** The others want the same files in the same order, at the pace of the same link. */
-    private static final long KEEP_MILLIS = 30_000;
+    private static final long KEEP_MILLIS = 10_000;
 
     /** Answered once that node offers the file, or these stripes of a row file. It tries {@code neighbours} before the store. */
     @JsonTypeName("fetch-for-zone")

@@ -84,6 +84,10 @@ final Set<String> far = new LinkedHashSet<>();
         cuts.remove(List.of(from, to));
     }
 
+    boolean isCut(String from, String to) {
+return cuts.contains(List.of(from, to));
+}
+
     boolean crosses(Message message) {
         return far.contains(message.from()) != far.contains(message.to());
     }

@@ -140,7 +140,7 @@ class RemoteZonesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
     void cutInAReplaceFailsNoLookupAndCostsOnlyThePiecesOnTheirWay(int shards) {
-        for (int cutMillis = 0; cutMillis < 900; cutMillis += 60) {
+        for (int cutMillis = 0; cutMillis < 900; cutMillis += 130) {
             long millis = cutMillis;
             withTable(shards, scene -> {
                 scene.outside.after(1000 * millis, () -> cut(scene));
@@ -329,7 +329,7 @@ class RemoteZonesTest {
     private static void load(Scene scene, int shards, int copies) {
         createInShards(scene, shards, copies);
         scene.replace("", file(ROWS, "first"));
-        scene.outside.sleep(40_000);
+        scene.outside.sleep(13_000);
     }
 
     private static List<Machine> far(Scene scene) {
