@@ -1,10 +1,10 @@
 package almanac.client;
 
-import java.util.stream.Stream;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which nodes hold which tables. */
@@ -32,7 +32,10 @@ public record Placement(JsonTree json) implements Reply {
                 .findFirst()
                 .map(Placement::sideOf)
                 .orElse("");
-        return listed.stream().filter(node -> sideOf(node).equals(side)).map(Placement::node).toList();
+        return listed.stream()
+                .filter(node -> sideOf(node).equals(side))
+                .map(Placement::node)
+                .toList();
     }
 
     private static String sideOf(JsonTree node) {

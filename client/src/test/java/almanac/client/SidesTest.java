@@ -1,10 +1,11 @@
 package almanac.client;
 
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.client.FakeHttpNode.Answer;
 import java.util.List;
 import java.util.Map;
-import almanac.client.FakeHttpNode.Answer;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class SidesTest extends FakeCluster {
     /** The copy {@code c} is in a remote zone. */
@@ -14,10 +15,22 @@ class SidesTest extends FakeCluster {
     Answer answer(FakeHttpNode.Request request) {
         List<?> nodes = copies.stream()
                 .map(copy -> Map.of(
-                        "id", copy.id, "url", "http://127.0.0.1:1", "resp_port", copy.port(), "zone", copy.id,
-                        "remote", copy.id.equals("c"), "answered", copy.id.equals(answering)))
+                        "id",
+                        copy.id,
+                        "url",
+                        "http://127.0.0.1:1",
+                        "resp_port",
+                        copy.port(),
+                        "zone",
+                        copy.id,
+                        "remote",
+                        copy.id.equals("c"),
+                        "answered",
+                        copy.id.equals(answering)))
                 .toList();
-        return Answer.ok(Json.tree(Map.of("revision", 7, "tables", Map.of("acme/prices", List.of("a", "b", "c")), "nodes", nodes)).toString());
+        return Answer.ok(Json.tree(
+                        Map.of("revision", 7, "tables", Map.of("acme/prices", List.of("a", "b", "c")), "nodes", nodes))
+                .toString());
     }
 
     @ParameterizedTest

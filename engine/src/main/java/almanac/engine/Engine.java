@@ -1,6 +1,5 @@
 package almanac.engine;
 
-import almanac.engine.storage.Gateways;
 import almanac.engine.admit.Admission;
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
@@ -37,6 +36,7 @@ import almanac.engine.protocol.Builders;
 import almanac.engine.protocol.Writes;
 import almanac.engine.rebase.LastRoundPractice;
 import almanac.engine.rebase.RebaseHost;
+import almanac.engine.storage.Gateways;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
@@ -116,7 +116,7 @@ public final class Engine {
                 node.files(),
                 disk,
                 residences,
-gateways,
+                gateways,
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
         rowSets = new OpenRowSets(
@@ -174,7 +174,14 @@ gateways,
                 rowSets,
                 new LateRoutes(node.id(), node.holders(), node.members(), scheduler::random),
                 new CopyRanges(scheduler, node.workspace(), openFiles),
-                new OwnShare(node.id(), scheduler, node.calls(), node.holders(), rowSets, node.members().sides(), node.catalog()),
+                new OwnShare(
+                        node.id(),
+                        scheduler,
+                        node.calls(),
+                        node.holders(),
+                        rowSets,
+                        node.members().sides(),
+                        node.catalog()),
                 node.fileRows());
         return new Copies(
                 node.id(),

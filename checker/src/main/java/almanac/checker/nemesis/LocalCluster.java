@@ -62,7 +62,10 @@ public final class LocalCluster implements AutoCloseable {
                                     .map(roles -> "127.0.0.1=" + roles + "@" + zone))
                             .toList();
                 case REMOTE ->
-                    Stream.of(COMBINED.nodes(), Collections.nCopies(3, "127.0.0.1=serve@far"), List.of("--set=remote_zones=far"))
+                    Stream.of(
+                                    COMBINED.nodes(),
+                                    Collections.nCopies(3, "127.0.0.1=serve@far"),
+                                    List.of("--set=remote_zones=far"))
                             .flatMap(List::stream)
                             .toList();
             };

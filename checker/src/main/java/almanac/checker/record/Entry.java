@@ -1,8 +1,8 @@
 package almanac.checker.record;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** One line of a record. Times are microseconds since 1970, on a clock that never jumps. */

@@ -43,7 +43,7 @@ final class Outages {
             "s3-throttled",
             "heavy-tenant",
             "surge",
-CUT_ZONE,
+            CUT_ZONE,
             LOST_ZONE);
 
     /** Changes in which a copy goes only once its successor has caught up. */

@@ -65,7 +65,7 @@ public enum Promise {
                     PLANNED_STOPS,
                     EDITS_GO_ON,
                     ZONE_MAY_BE_LOST,
-OWN_SIDE,
+                    OWN_SIDE,
                     RECOVERY -> Finding.Kind.UNANSWERED;
             default -> Finding.Kind.WRONG;
         };

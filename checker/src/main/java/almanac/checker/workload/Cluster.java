@@ -1,7 +1,5 @@
 package almanac.checker.workload;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import almanac.checker.record.Json;
 import almanac.client.Authorities;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import tools.jackson.databind.JsonNode;
 
@@ -51,7 +51,8 @@ public record Cluster(Path file, List<Node> nodes, String adminToken, JsonNode s
 
     /** The zone of each node that is in a remote one. */
     public Map<String, String> remoteZones() {
-        List<String> remote = List.of(settings.path("remote_zones").asString("").strip().split("\\s*,\\s*"));
+        List<String> remote =
+                List.of(settings.path("remote_zones").asString("").strip().split("\\s*,\\s*"));
         return nodes.stream()
                 .filter(node -> !node.zone().isEmpty() && remote.contains(node.zone()))
                 .collect(Collectors.toMap(Node::id, Node::zone));

@@ -83,7 +83,7 @@ public final class Workload implements AutoCloseable {
         library = connect(cluster, http.token);
         client = library.openLookups();
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
-recorder.add(new Entry.Remote(cluster.remoteZones()));
+        recorder.add(new Entry.Remote(cluster.remoteZones()));
     }
 
     private static Almanac connect(Cluster cluster, String token) {

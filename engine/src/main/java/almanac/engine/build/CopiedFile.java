@@ -51,7 +51,7 @@ final class CopiedFile {
                 new ArrayList<>(node.holders().sharding(table, shards).holdersOf(shard));
         holders.removeIf(holder -> failed.contains(holder) || !node.members().isLive(holder));
         Collections.rotate(holders, turn++);
-holders.sort(node.members().sides().nearFirst());
+        holders.sort(node.members().sides().nearFirst());
         for (String holder : holders) {
             Rows rows = node.await(node.calls()
                     .send(holder, new FileReads.Find(table, baseVersion, generation, keys), REPLY_MILLIS)

@@ -1,7 +1,7 @@
 package almanac.engine.build;
 
-import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Sharding;
+import almanac.engine.cluster.Sides;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.protocol.Upload;
@@ -114,7 +114,7 @@ final class FrameComparison {
         List<Sharding.Team> teams =
                 node.holders().sharding(name, previous.shards()).teams();
         List<Share> shares = new ArrayList<>();
-Sides sides = node.members().sides();
+        Sides sides = node.members().sides();
         for (Sharding.Team team : teams) {
             List<String> live = team.holders().stream()
                     .filter(node.members()::isLive)
@@ -122,7 +122,8 @@ Sides sides = node.members().sides();
                     .toList();
             // The frames cross to another zone only if this one has no holder that is prompt.
             int prompt = (int) live.stream()
-                    .filter(holder -> !node.members().isSlow(holder) && sides.distanceTo(holder) == sides.distanceTo(live.getFirst()))
+                    .filter(holder -> !node.members().isSlow(holder)
+                            && sides.distanceTo(holder) == sides.distanceTo(live.getFirst()))
                     .count();
             List<Integer> stripes =
                     StripeSet.ofShards(team.shards(), previous.shards()).shards(Stripes.COUNT);

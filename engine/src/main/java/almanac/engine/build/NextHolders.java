@@ -77,7 +77,9 @@ public record NextHolders(Node node, TableName table) {
                 ? Sharding.deal(count, copies, nodes, zoneOf, _ -> count)
                 : fitting;
         if (!nodes.isEmpty()) {
-            change(placement -> placement.chosenFor(count) != null ? placement : placement.with(Placement.withRemoteHolders(dealt, node.members(), node.catalog(), table)));
+            change(placement -> placement.chosenFor(count) != null
+                    ? placement
+                    : placement.with(Placement.withRemoteHolders(dealt, node.members(), node.catalog(), table)));
         }
     }
 
@@ -94,7 +96,8 @@ public record NextHolders(Node node, TableName table) {
         long endMillis = node.nowMillis() + SILENT_MILLIS;
         while (true) {
             List<String> silent = node.members().with(Role.SERVE).stream()
-                    .filter(id -> !node.members().isLive(id) && !node.members().sides().isRemote(id))
+                    .filter(id -> !node.members().isLive(id)
+                            && !node.members().sides().isRemote(id))
                     .collect(Collectors.toCollection(ArrayList::new));
             silent.addAll(takers());
             Map<String, Capacity> capacities = capacities();
@@ -139,7 +142,8 @@ public record NextHolders(Node node, TableName table) {
             if (!sound.removeAll(full)) {
                 continue;
             }
-            sound.removeIf(id -> !node.members().isLive(id) || node.members().sides().isRemote(id));
+            sound.removeIf(
+                    id -> !node.members().isLive(id) || node.members().sides().isRemote(id));
             while (sound.size() < placement.copies()) {
                 String taker = capacities.keySet().stream()
                         .filter(id -> !holders.contains(id) && free.getOrDefault(id, 0L) >= shardBytes)

@@ -1,13 +1,14 @@
 package almanac.engine.build;
 
 import almanac.engine.cluster.Call;
-import java.util.Deque;
-import java.util.Map;
 import almanac.engine.node.Node;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
-import java.util.ArrayDeque;
+
 /**
  * Tells the holders in remote zones of an upload's files, so that those cross while more arrive. Nothing waits for it, and no failure
  * counts: a holder fetches what it lacks with the index, or after the commit. Tasks only.
@@ -52,7 +53,8 @@ final class RemoteStaging {
     private void work(String holder, Line line) {
         for (Call<Boolean> call = line.waiting.poll(); call != null; call = line.waiting.poll()) {
             if (node.members().isLive(holder)) {
-                var _ = node.await(node.members().callLive(holder, call, CALL_MILLIS).exceptionally(_ -> false));
+                var _ = node.await(
+                        node.members().callLive(holder, call, CALL_MILLIS).exceptionally(_ -> false));
             }
         }
         line.senders--;

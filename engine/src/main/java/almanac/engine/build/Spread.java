@@ -1,6 +1,5 @@
 package almanac.engine.build;
 
-import almanac.engine.copy.LateRoutes;
 import almanac.engine.port.MappedFiles;
 import almanac.format.keyed.FileRef;
 import java.util.ArrayList;

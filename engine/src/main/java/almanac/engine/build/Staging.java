@@ -1,8 +1,8 @@
 package almanac.engine.build;
 
-import almanac.engine.copy.LateRoutes;
 import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
+import almanac.engine.copy.LateRoutes;
 import almanac.engine.copy.StagedFiles.Index;
 import almanac.engine.copy.StagedFiles.Stage;
 import almanac.engine.core.TableName;
@@ -129,7 +129,9 @@ public final class Staging {
             add(shards == 1 ? set.files() : List.copyOf(offered));
             await();
         }
-        remote.send(node.holders().onAllSides(table, set.shards()).holders(), holder -> new Index(table, guard, seed, set, node.holders().stripesOf(table, holder, set.shards())));
+        remote.send(
+                node.holders().onAllSides(table, set.shards()).holders(),
+                holder -> new Index(table, guard, seed, set, node.holders().stripesOf(table, holder, set.shards())));
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
         long startMillis = node.nowMillis();
         Map<String, StripeSet> asked = new HashMap<>();
@@ -184,8 +186,11 @@ public final class Staging {
                     addToTeams(file);
                 }
                 remote.send(
-                        file.isRowFile() ? node.holders().onAllSides(table, shards).holders() : node.holders().all(table),
-                        holder -> new Stage(table, guard, seed, file, stripesOf(file, holder), MappedFiles.Route.STORE));
+                        file.isRowFile()
+                                ? node.holders().onAllSides(table, shards).holders()
+                                : node.holders().all(table),
+                        holder ->
+                                new Stage(table, guard, seed, file, stripesOf(file, holder), MappedFiles.Route.STORE));
             }
         }
         dispatch();
@@ -209,7 +214,9 @@ public final class Staging {
     private void addWhole(FileRef file, List<String> holders) {
         holders.stream()
                 .collect(Collectors.groupingBy(node.members()::zoneOf, LinkedHashMap::new, Collectors.toList()))
-                .forEach((zone, there) -> whole.computeIfAbsent(zone, _ -> new Spread(this::isAwaited, LateRoutes.fewCopiesIn(zone, node.members()))).add(file, there));
+                .forEach((zone, there) -> whole.computeIfAbsent(
+                                zone, _ -> new Spread(this::isAwaited, LateRoutes.fewCopiesIn(zone, node.members())))
+                        .add(file, there));
     }
 
     private StripeSet stripesOf(FileRef file, String holder) {
@@ -220,7 +227,8 @@ public final class Staging {
         Sharding sharding = node.holders().sharding(table, shards);
         sharding.holders().stream()
                 .collect(Collectors.groupingBy(
-                        holder -> new Team(node.members().zoneOf(holder), StripeSet.ofShards(sharding.shardsOf(holder), shards)),
+                        holder -> new Team(
+                                node.members().zoneOf(holder), StripeSet.ofShards(sharding.shardsOf(holder), shards)),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .forEach((team, holders) -> teams.computeIfAbsent(team, _ -> new Spread(this::isAwaited, 1))

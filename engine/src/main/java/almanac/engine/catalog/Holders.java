@@ -72,8 +72,7 @@ public final class Holders {
 
     /** Whether some shard of the present file has no live holder. */
     public boolean lacksAShard(TableName table) {
-        return present(table).shards().stream()
-                .anyMatch(nodes -> nodes.stream().noneMatch(members::isLive));
+        return present(table).shards().stream().anyMatch(nodes -> nodes.stream().noneMatch(members::isLive));
     }
 
     /** What a node is to hold of a file in so many shards. */

@@ -1,10 +1,9 @@
 package almanac.engine.catalog;
 
-import java.util.function.Predicate;
-import almanac.engine.cluster.Sides;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.cluster.Members;
+import almanac.engine.cluster.Sides;
 import almanac.engine.cluster.Zones;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.EditPolicy;
@@ -18,6 +17,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,12 +129,15 @@ public record Placement(
 
     /** With only some of its holders, such as those of one side. */
     public Placement among(Predicate<String> isKept) {
-        return heldAs(allShardings().stream().map(sharding -> sharding.among(isKept)).toList());
+        return heldAs(
+                allShardings().stream().map(sharding -> sharding.among(isKept)).toList());
     }
 
     /** With the holders of {@code part} in place of those {@linkplain #among among} some nodes. */
     public Placement replacing(Predicate<String> isReplaced, Placement part) {
-        return heldAs(allShardings().stream().map(sharding -> sharding.replacing(isReplaced, part.sharding(sharding.count()))).toList());
+        return heldAs(allShardings().stream()
+                .map(sharding -> sharding.replacing(isReplaced, part.sharding(sharding.count())))
+                .toList());
     }
 
     /** Once the present file has so many shards. The former holders stay until the balancer finds them spare. */
@@ -149,7 +152,8 @@ public record Placement(
             if (nodes.isEmpty()) {
                 holders.stream().filter(members.sides().isOn(Sides.HOME)).forEach(nodes::add);
             }
-            next = withRemoteHolders(Sharding.deal(count, copies, nodes, members::zoneOf, _ -> count), members, catalog, table);
+            next = withRemoteHolders(
+                    Sharding.deal(count, copies, nodes, members::zoneOf, _ -> count), members, catalog, table);
         }
         List<Sharding> all = new ArrayList<>(allShardings());
         all.remove(next);
@@ -168,7 +172,8 @@ public record Placement(
             int copies = members.sides().copiesOn(side, 0);
             long live = nodes.stream().filter(members::isLive).count();
             List<String> best = nodes.stream().limit(Math.max(copies, live)).toList();
-            all = all.replacing(isThere, Sharding.deal(all.count(), copies, best, members::zoneOf, _ -> atHome.count()));
+            all = all.replacing(
+                    isThere, Sharding.deal(all.count(), copies, best, members::zoneOf, _ -> atHome.count()));
         }
         return all;
     }
@@ -176,7 +181,10 @@ public record Placement(
     /** The serving nodes at home that can be given more of a table now, in the order in which its name prefers them. */
     public static List<String> takers(Members members, Catalog catalog, TableName table) {
         List<String> nodes = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
-        nodes.removeIf(node -> members.sides().isRemote(node) || !members.isLive(node) || members.isLeaving(node) || Draining.includes(catalog, node));
+        nodes.removeIf(node -> members.sides().isRemote(node)
+                || !members.isLive(node)
+                || members.isLeaving(node)
+                || Draining.includes(catalog, node));
         return nodes;
     }
 

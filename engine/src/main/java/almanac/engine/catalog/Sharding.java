@@ -1,6 +1,5 @@
 package almanac.engine.catalog;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The holders of each shard, for a file that has so many shards. */
 public record Sharding(List<List<String>> shards) {
@@ -111,7 +111,9 @@ public record Sharding(List<List<String>> shards) {
 
     /** With only some of its holders, such as those of one side. */
     public Sharding among(Predicate<String> isKept) {
-        return new Sharding(shards.stream().map(holders -> holders.stream().filter(isKept).toList()).toList());
+        return new Sharding(shards.stream()
+                .map(holders -> holders.stream().filter(isKept).toList())
+                .toList());
     }
 
     /** With the holders of {@code part} in place of those {@linkplain #among among} some nodes. A shard whose holders stay keeps their order. */
@@ -120,7 +122,11 @@ public record Sharding(List<List<String>> shards) {
         for (int shard = 0; shard < count(); shard++) {
             List<String> holders = holdersOf(shard);
             if (!holders.stream().filter(isReplaced).toList().equals(part.holdersOf(shard))) {
-                next.set(shard, Stream.concat(holders.stream().filter(isReplaced.negate()), part.holdersOf(shard).stream()).distinct().toList());
+                next.set(
+                        shard,
+                        Stream.concat(holders.stream().filter(isReplaced.negate()), part.holdersOf(shard).stream())
+                                .distinct()
+                                .toList());
             }
         }
         return new Sharding(List.copyOf(next));

@@ -114,7 +114,7 @@ public final class Members {
     private volatile long alertUntilMillis = Long.MIN_VALUE;
 
     public Members(List<Member> members, RemoteZones remote, Scheduler scheduler, Calls calls) {
- this.sides = new Sides(calls.self(), remote, this::zoneOf);
+        this.sides = new Sides(calls.self(), remote, this::zoneOf);
         this.scheduler = scheduler;
         this.calls = calls;
         this.detours = new Detours(scheduler, calls);
@@ -192,8 +192,8 @@ public final class Members {
     }
 
     public Sides sides() {
- return sides;
-}
+        return sides;
+    }
 
     /** The nodes at home that mirror every table, in the order in which to ask them about one: live committers first. */
     public List<String> withWholeMap(String table) {

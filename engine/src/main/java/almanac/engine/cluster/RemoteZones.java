@@ -1,9 +1,10 @@
 package almanac.engine.cluster;
 
-import java.util.stream.Stream;
 import almanac.engine.core.Role;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * The zones that are far away and only serve.
  *
@@ -16,7 +17,12 @@ public record RemoteZones(List<String> names, int copies) {
     /** From names that are separated by commas. */
     public static RemoteZones parse(String names, int copies) {
         return new RemoteZones(
-                Stream.of(names.split(",")).map(String::strip).filter(name -> !name.isEmpty()).distinct().sorted().toList(),
+                Stream.of(names.split(","))
+                        .map(String::strip)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 copies);
     }
 
@@ -40,7 +46,9 @@ public record RemoteZones(List<String> names, int copies) {
                         + " has another role than serve. A remote zone only serves");
             }
         }
-        return names.isEmpty() || members.stream().anyMatch(member -> member.roles().contains(Role.SERVE) && !has(member.zone()))
+        return names.isEmpty()
+                        || members.stream()
+                                .anyMatch(member -> member.roles().contains(Role.SERVE) && !has(member.zone()))
                 ? Optional.empty()
                 : Optional.of("remote_zones leaves no serving node outside those zones. Add one, or name fewer zones");
     }

@@ -1,10 +1,11 @@
 package almanac.engine.cluster;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
 /**
  * How far apart the nodes are. Each remote zone is a <em>side</em>, and all other zones together are one. Each side has its own holders
  * of every table. This steers work and nothing else: nodes may disagree without harm. Any thread.

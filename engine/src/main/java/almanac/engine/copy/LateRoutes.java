@@ -1,26 +1,27 @@
 package almanac.engine.copy;
 
-import java.util.Comparator;
-import almanac.engine.cluster.Sides;
-import almanac.engine.storage.ObjectNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import almanac.engine.core.Role;
-import almanac.engine.cluster.Members;
-import almanac.format.cells.KeyHash;
-import java.util.stream.Stream;
+
 import almanac.engine.catalog.Holders;
+import almanac.engine.cluster.Members;
+import almanac.engine.cluster.Sides;
+import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.port.MappedFiles.Route;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.OpenRowSets;
 import almanac.format.bytes.Address;
+import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where a copy looks for the files that staging didn't bring, as when it is added or made again. With many copies, it
@@ -52,18 +53,22 @@ public final class LateRoutes {
     /** For this node's copy of a table. */
     SequencedMap<FileRef, Route> plan(TableName table, List<FileRef> files) {
         if (members.sides().isRemote()) {
-            List<String> others = holders.live(table).stream().filter(id -> !id.equals(self)).toList();
+            List<String> others =
+                    holders.live(table).stream().filter(id -> !id.equals(self)).toList();
             SequencedMap<FileRef, Route> routes = new LinkedHashMap<>();
             files.forEach(file -> routes.put(file, throughGateway(file, others)));
             return routes;
         }
-        List<String> nodes = files.stream().anyMatch(LateRoutes::isData) ? inOwnZone(holders.withShareOf(table, self)) : List.of();
+        List<String> nodes =
+                files.stream().anyMatch(LateRoutes::isData) ? inOwnZone(holders.withShareOf(table, self)) : List.of();
         return plan(files, self, nodes, fewCopiesIn(members.zoneOf(self), members), members::isLive, random);
     }
 
     /** For a file that a builder has sent this way. */
     Route staged(TableName table, FileRef file, Route sent) {
-        return members.sides().isRemote() ? plan(table, List.of(file)).firstEntry().getValue() : sent;
+        return members.sides().isRemote()
+                ? plan(table, List.of(file)).firstEntry().getValue()
+                : sent;
     }
 
     /** How many copies in a zone may each fetch a file from the store: one for each replica there, or else one for all. */
@@ -71,7 +76,13 @@ public final class LateRoutes {
         List<String> stores = members.with(Role.STORE);
         return stores.isEmpty() || zone.isEmpty()
                 ? FEW_COPIES
-                : Math.clamp(stores.stream().map(members::zoneOf).filter(zone::equals).count(), 1, FEW_COPIES);
+                : Math.clamp(
+                        stores.stream()
+                                .map(members::zoneOf)
+                                .filter(zone::equals)
+                                .count(),
+                        1,
+                        FEW_COPIES);
     }
 
     private Route throughGateway(FileRef file, List<String> others) {
@@ -86,12 +97,19 @@ public final class LateRoutes {
     }
 
     private List<String> inOwnZone(List<String> nodes) {
-        return nodes.stream().filter(id -> members.sides().distanceTo(id) == Sides.Distance.SAME_ZONE).toList();
+        return nodes.stream()
+                .filter(id -> members.sides().distanceTo(id) == Sides.Distance.SAME_ZONE)
+                .toList();
     }
 
     /** In the order in which to fetch them. */
     static SequencedMap<FileRef, Route> plan(
-            List<FileRef> files, String self, List<String> holders, int few, Predicate<String> isLive, LongSupplier random) {
+            List<FileRef> files,
+            String self,
+            List<String> holders,
+            int few,
+            Predicate<String> isLive,
+            LongSupplier random) {
         boolean many = holders.size() > few;
         List<String> others = holders.stream()
                 .filter(id -> !id.equals(self) && isLive.test(id))

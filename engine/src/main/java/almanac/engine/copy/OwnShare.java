@@ -1,10 +1,9 @@
 package almanac.engine.copy;
 
-import almanac.engine.cluster.Sides;
-import java.util.function.BooleanSupplier;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Holders;
 import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Sides;
 import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenRowSets;
@@ -14,9 +13,17 @@ import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The shards that this node holds of tables' files. Tasks only. */
-public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders holders, OpenRowSets sets, Sides sides, Catalog catalog) {
+public record OwnShare(
+        String self,
+        Scheduler scheduler,
+        Calls calls,
+        Holders holders,
+        OpenRowSets sets,
+        Sides sides,
+        Catalog catalog) {
     private static final long ASK_MILLIS = 1000;
 
     /** A holder that takes longer may never load, and meanwhile forwards its lookups whole. */
@@ -44,7 +51,10 @@ public record OwnShare(String self, Scheduler scheduler, Calls calls, Holders ho
             if (isCutOff()) {
                 endMillis = scheduler.monotonicMillis() + LAGGARD_MILLIS;
             } else if (scheduler.monotonicMillis() > endMillis
-                    || holders.sharding(table, set.shards()).among(live::contains).shards().contains(List.of())) {
+                    || holders.sharding(table, set.shards())
+                            .among(live::contains)
+                            .shards()
+                            .contains(List.of())) {
                 return;
             }
             scheduler.sleep(LOOK_MILLIS);

@@ -198,7 +198,11 @@ final class PropagationWorkflow {
             fetchAndVerify(layers, files);
             rows = opening != null ? scheduler.await(opening) : set.isEmpty() ? null : heldRows;
             if (held != null && opening != null && !isSameSet && !stripes.isAll()) {
-                from.share().awaitZone(copy.name, set, () -> from.elsewhere().areHeld(FileRows.Source.of(copy.name, table), StripeSet.ALL));
+                from.share()
+                        .awaitZone(
+                                copy.name,
+                                set,
+                                () -> from.elsewhere().areHeld(FileRows.Source.of(copy.name, table), StripeSet.ALL));
             }
             base = planned.baseBytes() == null
                     ? requireNonNull(held).base()

@@ -144,8 +144,7 @@ public final class StagedFiles {
             }
             return await(held, opening);
         }
-        CompletableFuture<?> opening =
-                sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), route);
+        CompletableFuture<?> opening = sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), route);
         StripeSet before = held.rowFiles.put(file, stage.stripes());
         if (before != null) {
             sets.releaseFile(file, before);

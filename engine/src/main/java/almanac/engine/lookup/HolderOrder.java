@@ -1,11 +1,12 @@
 package almanac.engine.lookup;
 
+import almanac.engine.cluster.Members;
+import almanac.engine.core.TableName;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.ArrayList;
-import almanac.engine.core.TableName;
-import almanac.engine.cluster.Members;
 import java.util.List;
+
 /**
  * Which holders a lookup asks, and how long each has before the next is asked too. An answer from afar is ahead of the copies nearby, and
  * this node may never go back behind it. So one such answer would send its later lookups afar too, and fail them in a cut. A version therefore

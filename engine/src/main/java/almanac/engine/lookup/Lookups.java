@@ -25,7 +25,6 @@ import almanac.engine.tenant.Tenant;
 import almanac.format.cells.Keys;
 import almanac.format.view.TableView;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -230,11 +229,12 @@ public final class Lookups {
         if (own != null) {
             own.wake(lookup.table());
         }
-        return requireNonNull(aboveFloor(lookup, raised -> fromAnyCopy(raised, orderFor(lookup), allowance, deadline, ownFirst)));
-}
+        return requireNonNull(
+                aboveFloor(lookup, raised -> fromAnyCopy(raised, orderFor(lookup), allowance, deadline, ownFirst)));
+    }
 
-private HolderOrder orderFor(Lookup asked) {
-return new HolderOrder(node.members(), asked.minVersion() > 0);
+    private HolderOrder orderFor(Lookup asked) {
+        return new HolderOrder(node.members(), asked.minVersion() > 0);
     }
 
     /** Asks for no version below one that this node has given. */
@@ -276,17 +276,22 @@ return new HolderOrder(node.members(), asked.minVersion() > 0);
         return aboveFloor(
                 lookup,
                 raised -> new OtherCopies(node, floors, raised, allowance, located.tenantGeneration(), order)
-                        .ask(order.of(holders, lookup.table(), node.id()), deadline.waitEndMillis(), deadline.endMillis()));
+                        .ask(
+                                order.of(holders, lookup.table(), node.id()),
+                                deadline.waitEndMillis(),
+                                deadline.endMillis()));
     }
 
-    private Answer fromAnyCopy(Lookup lookup, HolderOrder order, Allowance allowance, Deadline deadline, boolean ownFirst) {
+    private Answer fromAnyCopy(
+            Lookup lookup, HolderOrder order, Allowance allowance, Deadline deadline, boolean ownFirst) {
         List<String> holders = holdersInOrder(lookup.table(), order, deadline);
         if (!ownFirst && holders.remove(node.id())) {
             holders.addLast(node.id());
         }
         if (own != null && !holders.isEmpty() && holders.getFirst().equals(node.id())) {
             long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
-            long headStartMillis = deadline.arrivalMillis() + ownHeadStartMillis(lookup.table(), holders, order) - node.nowMillis();
+            long headStartMillis =
+                    deadline.arrivalMillis() + ownHeadStartMillis(lookup.table(), holders, order) - node.nowMillis();
             long millis = holders.size() == 1 ? leftMillis : Math.clamp(headStartMillis, 0, leftMillis);
             long diskMillis = holders.size() == 1 ? MAX_WAIT_MILLIS : ColdReads.BESIDE_OTHERS_MILLIS;
             try {
@@ -303,7 +308,11 @@ return new HolderOrder(node.members(), asked.minVersion() > 0);
                 }
                 holders.removeFirst();
                 if (mayYetAnswer) {
-                    holders.add(e.code() == ErrorCode.VERSION_NOT_REACHED && order.hasToken() ? order.endOfSide(holders) : holders.size(), node.id());
+                    holders.add(
+                            e.code() == ErrorCode.VERSION_NOT_REACHED && order.hasToken()
+                                    ? order.endOfSide(holders)
+                                    : holders.size(),
+                            node.id());
                 }
             }
         }
@@ -328,7 +337,9 @@ return new HolderOrder(node.members(), asked.minVersion() > 0);
         return copy != null
                 && copy.view() != null
                 && order.isFarther(other, node.id())
-                && (order.isOnOtherSide(other) || (node.catalog().isFollowing() && !requireNonNull(copies).isStale(copy)));
+                && (order.isOnOtherSide(other)
+                        || (node.catalog().isFollowing()
+                                && !requireNonNull(copies).isStale(copy)));
     }
 
     /** This node first if its copy is loaded or has only just begun to load, and otherwise last. */

@@ -62,8 +62,14 @@ final class OtherCopies {
 
     private volatile @Nullable KnownColumns known;
 
-    OtherCopies(Node node, Floors floors, Lookups.Lookup lookup, Allowance allowance, long tenantGeneration, HolderOrder order) {
-this.order = order;
+    OtherCopies(
+            Node node,
+            Floors floors,
+            Lookups.Lookup lookup,
+            Allowance allowance,
+            long tenantGeneration,
+            HolderOrder order) {
+        this.order = order;
         this.floors = floors;
         this.minRevision = floors.of(lookup.table()).revision();
         this.node = node;
@@ -201,7 +207,9 @@ this.order = order;
         // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
         LongSupplier leftMillis = () -> (refusal == null || unasked.get() > 0
                         ? endMillis
-                        : Math.min(endMillis, Math.max(lastAskedMillis.get(), waitEndMillis) + HolderOrder.HEAD_START_MILLIS))
+                        : Math.min(
+                                endMillis,
+                                Math.max(lastAskedMillis.get(), waitEndMillis) + HolderOrder.HEAD_START_MILLIS))
                 - node.nowMillis();
         while (!first.isDone() && leftMillis.getAsLong() > 0) {
             node.scheduler().awaitDone(first, Math.min(leftMillis.getAsLong(), HolderOrder.HEAD_START_MILLIS));
@@ -218,7 +226,8 @@ this.order = order;
     }
 
     private static boolean isShortOfVersion(Throwable failure) {
-        return AlmanacException.unwrap(failure) instanceof AlmanacException e && e.code() == ErrorCode.VERSION_NOT_REACHED;
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e
+                && e.code() == ErrorCode.VERSION_NOT_REACHED;
     }
 
     /** Any thread. */

@@ -1,8 +1,5 @@
 package almanac.engine.lookup;
 
-import almanac.engine.port.MappedFiles;
-import java.util.function.Consumer;
-import almanac.engine.core.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.admit.Budget;
@@ -13,8 +10,10 @@ import almanac.engine.catalog.ServingRun;
 import almanac.engine.copy.Copies;
 import almanac.engine.copy.FloorNotes;
 import almanac.engine.copy.Standstills;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.Proof;
@@ -24,6 +23,7 @@ import almanac.format.cells.KeyHash;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,8 +70,8 @@ public final class Resumption implements Standstills, FloorNotes {
     private long newestFloor;
 
     public Resumption(Node node, Revocations revocations, Budget budget, Proof proof, MappedFiles disk) {
-this.startUptimeMillis = proof.uptimeMillis();
-this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk);
+        this.startUptimeMillis = proof.uptimeMillis();
+        this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk);
         this.node = node;
         this.catalog = node.catalog();
         this.revocations = revocations;
@@ -108,7 +108,9 @@ this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk
         if (isRemote()) {
             revocations.onNews(() -> Optional.ofNullable(watermark).ifPresent(mark -> mark.noteSavedMap(0)));
             // Apart, since saving a large map takes a while.
-            whileAnswering("note this process", mark -> mark.noteAlive(proof.uptimeMillis(), proof.uptimeMillis() - catalog.millisSinceCurrent()));
+            whileAnswering(
+                    "note this process",
+                    mark -> mark.noteAlive(proof.uptimeMillis(), proof.uptimeMillis() - catalog.millisSinceCurrent()));
             whileAnswering("save the map", savedMap::update);
         }
         node.scheduler().start("resume", () -> Watermark.leftIn(proof).ifPresent(left -> resumeWhenDue(left, copies)));
@@ -127,7 +129,9 @@ this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk
     private ServingRun beginAnotherRun() {
         ServingRun last = catalog.get(ServingRun.FAMILY, node.id());
         if (isRemote() && last != null && last.machine() != machine) {
-            LOG.info("This node last ran on another machine, so it waits up to {} s before it answers", HANDOVER_MILLIS / 1000);
+            LOG.info(
+                    "This node last ran on another machine, so it waits up to {} s before it answers",
+                    HANDOVER_MILLIS / 1000);
             node.scheduler().sleep(Math.max(0, startUptimeMillis + HANDOVER_MILLIS - proof.uptimeMillis()));
         }
         return runs.begin(machine);
@@ -145,7 +149,11 @@ this.savedMap = new SavedMap(node.scheduler(), node.catalog(), revocations, disk
     }
 
     private void whileAnswering(String work, Consumer<Watermark> step) {
-        Tasks.repeat(node.scheduler(), work, PAUSE_MILLIS / 4, () -> Optional.ofNullable(watermark).ifPresent(step));
+        Tasks.repeat(
+                node.scheduler(),
+                work,
+                PAUSE_MILLIS / 4,
+                () -> Optional.ofNullable(watermark).ifPresent(step));
     }
 
     private boolean followsAtOnce(Watermark left) {

@@ -1,22 +1,22 @@
 package almanac.engine.lookup;
 
-import almanac.format.bytes.Encoder;
-import almanac.format.bytes.CorruptFileException;
-import java.util.ArrayList;
-import almanac.engine.port.MappedFiles;
-import almanac.format.bytes.Output;
-import org.jspecify.annotations.Nullable;
-import almanac.engine.port.Scheduler;
-import almanac.format.bytes.Decoder;
 import almanac.engine.catalog.Catalog;
-import java.lang.foreign.MemorySegment;
-import java.util.List;
-import java.lang.foreign.ValueLayout;
 import almanac.engine.catalog.Ids;
-import almanac.engine.tenant.Revocations;
-import almanac.format.cells.KeyHash;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.Scheduler;
+import almanac.engine.tenant.Revocations;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Output;
+import almanac.format.cells.KeyHash;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A remote node's mirror on its disk, for the time of a cut, when its next process could borrow none. Only the {@link Watermark} has the
@@ -53,7 +53,8 @@ final class SavedMap {
             watermark.noteSavedMap(0);
             hold(0);
         } else if (number == 0 || watermark.savedMap() != number || revision != catalog.revision()) {
-            Content content = new Content(new Changes(catalog.revision(), true, catalog.share(null).toList()), revocations.heard());
+            Content content = new Content(
+                    new Changes(catalog.revision(), true, catalog.share(null).toList()), revocations.heard());
             long next = scheduler.random() | 1;
             var _ = scheduler.await(disk.make(nameOf(next), 0, output -> write(content, output)));
             if (content.revoked().containsAll(revocations.heard())) {
@@ -68,7 +69,9 @@ final class SavedMap {
     @Nullable
     Content read(Watermark left) {
         hold(0);
-        MemorySegment file = left.savedMap() == 0 ? null : scheduler.await(disk.find(nameOf(left.savedMap())).exceptionally(_ -> null));
+        MemorySegment file = left.savedMap() == 0
+                ? null
+                : scheduler.await(disk.find(nameOf(left.savedMap())).exceptionally(_ -> null));
         if (file == null) {
             return null;
         }
@@ -93,7 +96,10 @@ final class SavedMap {
         writePage(head.list(content.revoked(), (token, out) -> out.text(token)), output);
         List<Change> records = content.map().changes();
         for (int from = 0; from < records.size(); from += PAGE_RECORDS) {
-            writePage(Watermark.write(records.subList(from, Math.min(records.size(), from + PAGE_RECORDS)), new Encoder()), output);
+            writePage(
+                    Watermark.write(
+                            records.subList(from, Math.min(records.size(), from + PAGE_RECORDS)), new Encoder()),
+                    output);
         }
     }
 

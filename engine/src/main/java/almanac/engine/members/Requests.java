@@ -1,6 +1,5 @@
 package almanac.engine.members;
 
-import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Membership;
@@ -11,6 +10,7 @@ import almanac.engine.catalog.Restarting;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Sides;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
@@ -145,8 +145,9 @@ public final class Requests {
         for (String heir : down) {
             Optional<TableName> stuck = node.compute(() -> node.holders()
                     .tablesOf(id)
-                    .filter(table -> sides.copiesOn(sides.of(id), node.placement(table).copies()) > takers
-                            || node.holders().all(table).contains(heir))
+                    .filter(table ->
+                            sides.copiesOn(sides.of(id), node.placement(table).copies()) > takers
+                                    || node.holders().all(table).contains(heir))
                     .findFirst());
             if (stuck.isPresent()) {
                 throw ErrorCode.CONFLICT.because(
@@ -240,7 +241,7 @@ public final class Requests {
         return now.remaining(role).stream()
                 .map(Entry::id)
                 .filter(other -> !other.equals(id) && !Draining.includes(catalog, other))
-.filter(node.members().sides().isOn(node.members().sides().of(id)))
+                .filter(node.members().sides().isOn(node.members().sides().of(id)))
                 .toList();
     }
 

@@ -1,7 +1,5 @@
 package almanac.engine.node;
 
-import almanac.engine.storage.PushedPacks;
-import almanac.engine.cluster.RemoteZones;
 import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
@@ -14,6 +12,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Member;
 import almanac.engine.cluster.Members;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.port.ObjectStore;
@@ -24,6 +23,7 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Nearby;
+import almanac.engine.storage.PushedPacks;
 import almanac.engine.storage.RecentPacks;
 import almanac.engine.storage.RowHosts;
 import almanac.engine.storage.SliceReader;
@@ -60,20 +60,20 @@ public record Node(
     public static Node of(
             String id,
             List<Member> cluster,
- RemoteZones remote,
+            RemoteZones remote,
             Settings settings,
             Scheduler scheduler,
             ObjectStore objects,
             PointerStore pointers,
             Peers peers) {
-        boolean whole =
-                cluster.stream().noneMatch(member -> member.id().equals(id) && remote.followsShare(member));
+        boolean whole = cluster.stream().noneMatch(member -> member.id().equals(id) && remote.followsShare(member));
         Calls calls = new Calls(id, scheduler, peers);
         Catalog catalog = new Catalog(scheduler, pointers, whole);
         Members members = new Members(cluster, remote, scheduler, calls);
         ObjectStore atHome =
                 objects.isDear() ? new RecentPacks(objects, scheduler, calls, members, catalog, settings) : objects;
-        ObjectStore store = remote.names().isEmpty() ? atHome : new PushedPacks(atHome, scheduler, calls, members, settings);
+        ObjectStore store =
+                remote.names().isEmpty() ? atHome : new PushedPacks(atHome, scheduler, calls, members, settings);
         // With a clock that stands, cached files stay until their room is needed.
         StoredFiles files = new StoredFiles(store, settings, objects.isDear() ? () -> 0 : scheduler::monotonicMillis);
         LayerReader layers = new LayerReader(scheduler, files);

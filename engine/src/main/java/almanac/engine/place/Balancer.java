@@ -1,7 +1,5 @@
 package almanac.engine.place;
 
-import java.util.function.Predicate;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Draining;
@@ -26,11 +24,13 @@ import almanac.engine.task.Tasks;
 import almanac.engine.tenant.Crowding;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -74,7 +74,7 @@ public final class Balancer {
     public Balancer(Node node, Cleaner cleaner) {
         this.node = node;
         this.cleaner = cleaner;
-this.usableNodes = new UsableNodes(node);
+        this.usableNodes = new UsableNodes(node);
     }
 
     public void start() {
@@ -90,7 +90,12 @@ this.usableNodes = new UsableNodes(node);
         Map<String, Map<String, Long>> traffic = new HashMap<>();
         sides.forEach(side -> traffic.put(side.name(), traffic(side)));
         Map<String, Capacity> capacities = Capacity.of(
-                sides.stream().flatMap(side -> side.usable().stream()).filter(node.members()::isLive).toList(), node.scheduler(), node.calls());
+                sides.stream()
+                        .flatMap(side -> side.usable().stream())
+                        .filter(node.members()::isLive)
+                        .toList(),
+                node.scheduler(),
+                node.calls());
         Grounds grounds = new Grounds(
                 node.catalog().placements().changes(),
                 node.catalog().read(Restarting.FAMILY, "").unchanged(),
@@ -159,12 +164,14 @@ this.usableNodes = new UsableNodes(node);
                                 () -> move(requireNonNull(records.get(tables.get(index))), plans, grounds)));
     }
 
-    private Map<String, List<String>> plan(UsableNodes.Side side, List<Moves.Held> pieces, Map<String, Capacity> capacities) {
+    private Map<String, List<String>> plan(
+            UsableNodes.Side side, List<Moves.Held> pieces, Map<String, Capacity> capacities) {
         if (side.isClosing()) {
             return pieces.stream()
                     .filter(piece -> !piece.placement().holders().isEmpty())
                     .limit(TABLES_PER_ROUND)
-                    .collect(Collectors.toMap(Moves.Held::table, _ -> List.of(), (first, _) -> first, LinkedHashMap::new));
+                    .collect(Collectors.toMap(
+                            Moves.Held::table, _ -> List.of(), (first, _) -> first, LinkedHashMap::new));
         }
         return Moves.plan(
                 pieces,
@@ -181,11 +188,17 @@ this.usableNodes = new UsableNodes(node);
         return sides.size() == 1 && side.kept().isEmpty()
                 ? whole
                 : whole.among(isPlannedWith(side))
-                        .withSettings(node.members().sides().copiesOn(side.name(), whole.copies()), whole.overwriteEdits(), whole.policy());
+                        .withSettings(
+                                node.members().sides().copiesOn(side.name(), whole.copies()),
+                                whole.overwriteEdits(),
+                                whole.policy());
     }
 
     private Predicate<String> isPlannedWith(UsableNodes.Side side) {
-        return node.members().sides().isOn(side.name()).and(holder -> !side.kept().contains(holder));
+        return node.members()
+                .sides()
+                .isOn(side.name())
+                .and(holder -> !side.kept().contains(holder));
     }
 
     /** A copy that was spare may be needed once a rolling restart has gone on to the next node. */
@@ -213,7 +226,8 @@ this.usableNodes = new UsableNodes(node);
         }
     }
 
-    private Placement butForWhatWaits(TableName table, Placement was, Placement planned, Progress progress, Grounds grounds) {
+    private Placement butForWhatWaits(
+            TableName table, Placement was, Placement planned, Progress progress, Grounds grounds) {
         Sharding before = was.present();
         Sharding after = planned.present();
         for (int shard = 0; shard < before.count(); shard++) {

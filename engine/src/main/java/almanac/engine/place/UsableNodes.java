@@ -1,19 +1,20 @@
 package almanac.engine.place;
 
-import java.util.HashSet;
-import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Draining;
-import java.util.Map;
-import java.util.Set;
+import almanac.engine.catalog.Placement;
+import almanac.engine.cluster.Members;
+import almanac.engine.cluster.Sides;
 import almanac.engine.core.Role;
 import almanac.engine.node.Node;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
-import almanac.engine.catalog.Placement;
 import java.util.HashMap;
-import almanac.engine.cluster.Members;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Which serving nodes may hold copies, by how long they have been down. Tasks only. */
 final class UsableNodes {
     /**
@@ -29,7 +30,7 @@ final class UsableNodes {
     private final Node node;
     private final Members members;
     private final Map<String, Long> downSinceMillis = new HashMap<>();
-    private final Set<String> keeping = new HashSet<>();
+    private final Set<String> keptZones = new HashSet<>();
     private Set<String> silentZones = Set.of();
 
     UsableNodes(Node node) {
@@ -39,7 +40,10 @@ final class UsableNodes {
 
     List<Side> look() {
         List<String> servers = members.with(Role.SERVE);
-        Set<String> silent = servers.stream().map(members::zoneOf).filter(zone -> !zone.isEmpty()).collect(Collectors.toSet());
+        Set<String> silent = servers.stream()
+                .map(members::zoneOf)
+                .filter(zone -> !zone.isEmpty())
+                .collect(Collectors.toSet());
         Stream.of(Role.SERVE, Role.BUILD, Role.COMMIT)
                 .flatMap(role -> members.with(role).stream())
                 .filter(members::isLive)
@@ -54,7 +58,27 @@ final class UsableNodes {
             }
         }
         silentZones = silent;
+        servers.stream()
+                .filter(server -> !Draining.includes(node.catalog(), server))
+                .collect(Collectors.groupingBy(members::zoneOf))
+                .forEach(this::noteWhetherKept);
         return members.sides().all().stream().map(this::side).toList();
+    }
+
+    /** A zone stays kept until all its nodes are back, or the last are lost. Otherwise the first would take the others' copies. */
+    private void noteWhetherKept(String zone, List<String> servers) {
+        if (silentZones.contains(zone)) {
+            if (servers.stream().anyMatch(this::isLost)) {
+                keptZones.add(zone);
+            }
+        } else if (servers.stream().allMatch(server -> members.isLive(server) || isLost(server))) {
+            keptZones.remove(zone);
+        }
+    }
+
+    private boolean isLost(String server) {
+        return node.nowMillis() - downSinceMillis.getOrDefault(server, node.nowMillis())
+                > node.settings().lostNodeMillis();
     }
 
     private Side side(String name) {
@@ -66,17 +90,10 @@ final class UsableNodes {
         List<String> kept = new ArrayList<>();
         int copies = members.sides().copiesOn(name, Placement.DEFAULT.copies());
         for (String server : staying) {
-            long downMillis = node.nowMillis() - downSinceMillis.getOrDefault(server, node.nowMillis());
-            boolean isLost = downMillis > node.settings().lostNodeMillis();
-            if (isLost && silentZones.contains(members.zoneOf(server))) {
-                keeping.add(server);
-            } else if (isLost || members.isLive(server)) {
-                keeping.remove(server);
-            }
-            if (keeping.contains(server)) {
+            if (keptZones.contains(members.zoneOf(server))) {
                 usable.remove(server);
                 kept.add(server);
-            } else if (isLost && usable.size() > copies) {
+            } else if (isLost(server) && usable.size() > copies) {
                 // With nowhere else to put its copies, a node isn't given up.
                 usable.remove(server);
             }

@@ -1,9 +1,10 @@
 package almanac.engine.port;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import almanac.format.bytes.BufferList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A store that leaves all to another. A subclass overrides what it does differently. */
 public abstract class ForwardingStore implements ObjectStore {
     protected final ObjectStore store;

@@ -1,6 +1,5 @@
 package almanac.engine.port;
 
-import org.jspecify.annotations.Nullable;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.format.bytes.Output;
@@ -11,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A serving node's or a builder's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
 public interface MappedFiles {
@@ -21,7 +21,10 @@ public interface MappedFiles {
      * @param passedOn whether other serving nodes are likely to ask this one for it
      * @param gateway in a remote zone, the node that fetches it for all there. It may be this one
      */
-    record Route(List<String> neighbours, boolean passedOn, @Nullable String gateway) {
+    record Route(
+            List<String> neighbours,
+            boolean passedOn,
+            @Nullable String gateway) {
         public static final Route STORE = new Route(List.of(), false);
 
         public Route(List<String> neighbours, boolean passedOn) {

@@ -1,21 +1,21 @@
 package almanac.engine.storage;
 
-import almanac.format.cells.KeyHash;
-import almanac.engine.cluster.Calls;
-import com.fasterxml.jackson.annotation.JsonTypeName;
-import almanac.engine.port.Scheduler;
-import almanac.format.rows.StripeSet;
 import almanac.engine.cluster.Call;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
+import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
-import java.util.List;
-import almanac.format.keyed.FileRef;
-import java.util.Map;
-import almanac.engine.task.Permits;
 import almanac.engine.core.AlmanacException;
-import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.MappedFiles.Route;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.FileRef;
+import almanac.format.rows.StripeSet;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets a file cross to a remote zone once. One node there is its <em>gateway</em>. The others ask it to get the file ready, and then fetch it
@@ -62,7 +62,9 @@ public final class Gateways {
             KeyHash hash = new KeyHash(fetch.seed());
             keep(sets.acquireFile(file, StripeSet.ALL, hash, route), () -> sets.releaseFile(file, StripeSet.ALL));
             if (!fetch.stripes().isAll()) {
-                keep(sets.acquireFile(file, fetch.stripes(), hash, Route.STORE), () -> sets.releaseFile(file, fetch.stripes()));
+                keep(
+                        sets.acquireFile(file, fetch.stripes(), hash, Route.STORE),
+                        () -> sets.releaseFile(file, fetch.stripes()));
             }
             return true;
         });
@@ -75,11 +77,14 @@ public final class Gateways {
             return route;
         }
         boolean isSelf = gateway.equals(calls.self());
-        List<String> others = route.neighbours().stream().filter(other -> !other.equals(gateway)).toList();
+        List<String> others = route.neighbours().stream()
+                .filter(other -> !other.equals(gateway))
+                .toList();
         // For its own shards a gateway needs only the whole file, from which it then cuts them.
         Fetch fetch = new Fetch(file, isSelf ? StripeSet.ALL : stripes, seed, others);
         try {
-            turns.computeIfAbsent(gateway, _ -> new Permits(scheduler, AT_ONCE)).with(() -> members.call(gateway, fetch, FETCH_MILLIS));
+            turns.computeIfAbsent(gateway, _ -> new Permits(scheduler, AT_ONCE))
+                    .with(() -> members.call(gateway, fetch, FETCH_MILLIS));
         } catch (AlmanacException | MissingObjectException _) {
             return new Route(others, route.passedOn());
         }

@@ -1,10 +1,11 @@
 package almanac.engine.storage;
 
+import almanac.engine.port.Scheduler;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import almanac.engine.port.Scheduler;
-import java.util.LinkedHashMap;
-import java.util.Arrays;
+
 /** Whole packs in memory, for a while and up to so many bytes. The oldest go first. Any thread. */
 final class KeptPacks {
     private record Kept(byte[] bytes, long sinceMillis) {}
@@ -38,7 +39,8 @@ final class KeptPacks {
 
     synchronized void trim() {
         long oldMillis = scheduler.monotonicMillis() - keptMillis;
-        while (!kept.isEmpty() && (keptBytes > capacityBytes || kept.firstEntry().getValue().sinceMillis() < oldMillis)) {
+        while (!kept.isEmpty()
+                && (keptBytes > capacityBytes || kept.firstEntry().getValue().sinceMillis() < oldMillis)) {
             keptBytes -= kept.pollFirstEntry().getValue().bytes().length;
         }
     }

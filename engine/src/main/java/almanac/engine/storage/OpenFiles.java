@@ -1,6 +1,5 @@
 package almanac.engine.storage;
 
-import almanac.format.rows.StripeSet;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.MappedFiles;
@@ -9,6 +8,7 @@ import almanac.engine.port.Scheduler;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
+import almanac.format.rows.StripeSet;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +28,7 @@ public final class OpenFiles {
     private final Residences residences;
     private final StoredFiles stored;
     private final MappedFiles disk;
- private final Gateways gateways;
+    private final Gateways gateways;
 
     /** Only objects of their own. A file in a pack is small, and belongs to the one view that read it. */
     private final Shared<FileRef, KeyedFile> open;
@@ -46,14 +46,14 @@ public final class OpenFiles {
             StoredFiles stored,
             MappedFiles disk,
             Residences residences,
-Gateways gateways,
+            Gateways gateways,
             int heapBytes,
             long heapShareBytes) {
         this.scheduler = scheduler;
         this.residences = residences;
         this.stored = stored;
         this.disk = disk;
-this.gateways = gateways;
+        this.gateways = gateways;
         this.heapBytes = heapBytes;
         this.heapShareBytes = heapShareBytes;
         this.open = new Shared<>(scheduler, (file, keyed) -> {

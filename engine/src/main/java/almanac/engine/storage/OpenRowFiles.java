@@ -89,7 +89,7 @@ final class OpenRowFiles {
     private final Scheduler scheduler;
     private final MappedFiles disk;
     private final ObjectStore store;
-private final Gateways gateways;
+    private final Gateways gateways;
     private final Shared<Kept, MemorySegment> mapped;
     /** Each file's stripes, once for each user of their mapping. */
     private final Map<FileRef, List<StripeSet>> used = new HashMap<>();
@@ -98,7 +98,7 @@ private final Gateways gateways;
     private final Permits thinExcerpts;
 
     OpenRowFiles(Scheduler scheduler, MappedFiles disk, ObjectStore store, Gateways gateways) {
-this.gateways = gateways;
+        this.gateways = gateways;
         this.scheduler = scheduler;
         this.disk = disk;
         this.store = store;
@@ -126,7 +126,8 @@ this.gateways = gateways;
     private CompletableFuture<MemorySegment> openWhole(FileRef file, KeyHash hash, MappedFiles.Route route) {
         return route.gateway() == null || disk.wasLeft(file) || RowFile.needsUpgrade(file)
                 ? disk.openRows(file, hash, route)
-                : scheduler.spawn(() -> scheduler.await(disk.openRows(file, hash, gateways.prepare(file, StripeSet.ALL, hash.seed(), route))));
+                : scheduler.spawn(() -> scheduler.await(
+                        disk.openRows(file, hash, gateways.prepare(file, StripeSet.ALL, hash.seed(), route))));
     }
 
     void release(Kept kept) {
@@ -141,14 +142,21 @@ this.gateways = gateways;
                 like != null && 2 * like.inCommon(kept) >= kept.stripes().count();
         MemorySegment found = find(kept, isMostlyHere ? List.of() : route.neighbours());
         if (found == null && like == null && route.gateway() != null) {
-            found = find(kept, gateways.prepare(kept.file(), kept.stripes(), hash.seed(), route).neighbours());
+            found = find(
+                    kept,
+                    gateways.prepare(kept.file(), kept.stripes(), hash.seed(), route)
+                            .neighbours());
         }
         Permits turns = kept.stripes().count() <= THIN_STRIPES ? thinExcerpts : excerpts;
         return found != null ? found : turns.with(() -> cutOrFetch(kept));
     }
 
     private @Nullable MemorySegment find(Kept kept, List<String> neighbours) {
-        return scheduler.await(disk.find(kept.name(), neighbours, kept.stripes().partOf(kept.file().length())).exceptionally(_ -> null));
+        return scheduler.await(disk.find(
+                        kept.name(),
+                        neighbours,
+                        kept.stripes().partOf(kept.file().length()))
+                .exceptionally(_ -> null));
     }
 
     /** What is open of the same file, with the most of these stripes. Null if none of them is here. */

@@ -120,7 +120,7 @@ public final class OpenRowSets {
             MappedFiles disk,
             Residences residences,
             ObjectStore store,
-Gateways gateways,
+            Gateways gateways,
             Consumer<RowSet> onDamage) {
         this.onDamage = onDamage;
         this.scheduler = scheduler;

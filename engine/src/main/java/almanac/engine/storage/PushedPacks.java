@@ -1,21 +1,22 @@
 package almanac.engine.storage;
 
-import java.util.Map;
-import almanac.engine.cluster.Calls;
-import java.util.stream.Stream;
 import almanac.engine.cluster.Call;
-import almanac.engine.task.Tasks;
-import almanac.engine.core.Settings;
+import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
-import com.fasterxml.jackson.annotation.JsonTypeName;
-import almanac.engine.port.Scheduler;
-import java.util.concurrent.CompletableFuture;
-import almanac.engine.core.Role;
-import almanac.engine.port.ForwardingStore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
 import almanac.engine.cluster.Weighed;
+import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
+import almanac.engine.port.ForwardingStore;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
 /**
  * Sends each pack to the remote zones while it is being saved. Its bytes are then there before the news of its commits, which spares the copies
  * a round trip. It crosses once, to a node that passes it on. Nothing waits for that, and what hasn't come is read from the store. No copy
@@ -64,7 +65,9 @@ public final class PushedPacks extends ForwardingStore {
         CompletableFuture<Void> saved = store.put(name, content, lane);
         if (lane == Lane.PROMPT && name.startsWith(ObjectNames.PACKS)) {
             for (String side : members.sides().remoteOnes()) {
-                liveOn(side).findFirst().ifPresent(node -> send(node, new Push(name, content, /* isToBePassedOn= */ true)));
+                liveOn(side)
+                        .findFirst()
+                        .ifPresent(node -> send(node, new Push(name, content, /* isToBePassedOn= */ true)));
             }
         }
         return saved;

@@ -1,7 +1,7 @@
 package almanac.engine.storage;
 
-import almanac.engine.port.ForwardingStore;
 import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Versioned;
@@ -11,19 +11,16 @@ import almanac.engine.cluster.Members;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
+import almanac.engine.port.ForwardingStore;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
-import almanac.format.bytes.BufferList;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,7 +49,6 @@ public final class RecentPacks extends ForwardingStore {
     /** One for each range, and empty where the committer no longer has the pack. */
     public record Pieces(List<byte[]> pieces) {}
 
-
     private record Writer(String node, String claimKey, long closedAtMillis) {}
 
     private record Wanted(String writer, Range range, CompletableFuture<byte[]> piece) {}
@@ -77,7 +73,7 @@ public final class RecentPacks extends ForwardingStore {
         this.members = members;
         this.catalog = catalog;
         this.keptMillis = 2 * settings.cleaningMillis();
-this.kept = new KeptPacks(scheduler, settings.cacheBytes() / 4, keptMillis);
+        this.kept = new KeptPacks(scheduler, settings.cacheBytes() / 4, keptMillis);
         calls.answerLater(Read.class, read -> CompletableFuture.completedFuture(answer(read)));
         catalog.onChange(this::changed);
     }
@@ -87,7 +83,6 @@ this.kept = new KeptPacks(scheduler, settings.cacheBytes() / 4, keptMillis);
         CompletableFuture<Void> saved = store.put(name, content, lane);
         return name.startsWith(ObjectNames.PACKS) ? saved.thenRun(() -> kept.keep(name, content)) : saved;
     }
-
 
     /** Ranges that are asked for together share a call. */
     @Override

@@ -124,7 +124,8 @@ public final class RowHosts {
         List<String> hosts = new ArrayList<>(holdersOf(source, shard));
         hosts.removeIf(host -> !members.isLive(host));
         Collections.rotate(hosts, turn++);
-        hosts.sort(Comparator.comparing(members::isSlow).thenComparing(members.sides().nearFirst()));
+        hosts.sort(Comparator.comparing(members::isSlow)
+                .thenComparing(members.sides().nearFirst()));
         boolean isPrompt = lane == Lane.PROMPT;
         return scheduler.await(Hedged.first(
                         scheduler,

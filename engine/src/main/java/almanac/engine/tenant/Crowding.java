@@ -83,7 +83,9 @@ public final class Crowding {
     /** Throws 429 while any node at home that is alive is full. */
     static void requireRoom(Node node) {
         for (Versioned<Full> mark : node.catalog().list(Full.FAMILY, "")) {
-            if (!rolesOf(node, mark.name()).isEmpty() && node.members().isLive(mark.name()) && !node.members().sides().isRemote(mark.name())) {
+            if (!rolesOf(node, mark.name()).isEmpty()
+                    && node.members().isLive(mark.name())
+                    && !node.members().sides().isRemote(mark.name())) {
                 throw refusal(mark.name(), mark.get().heapBytes());
             }
         }

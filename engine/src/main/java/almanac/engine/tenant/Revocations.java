@@ -119,7 +119,7 @@ public final class Revocations {
         return CompletableFuture.allOf(nodes.stream()
                 .map(node -> calls.send(node, mine, ANSWER_MILLIS)
                         .thenAccept(theirs -> {
-hear(theirs.tokens());
+                            hear(theirs.tokens());
                             confirmed.accept(node);
                         })
                         .exceptionally(_ -> null))

@@ -1,10 +1,10 @@
 package almanac.engine.usage;
 
-import almanac.engine.cluster.Sides;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.cluster.Sides;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.task.Tasks;

@@ -1,8 +1,8 @@
 package almanac.engine.build;
 
-import almanac.engine.copy.LateRoutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.copy.LateRoutes;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import java.util.ArrayList;

@@ -1,11 +1,14 @@
 package almanac.engine.cluster;
 
-import almanac.engine.core.Role;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.core.Role;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class RemoteZonesSettingTest {
-    private static final Member CORE = new Member("core", List.of(Role.POINTER, Role.STORE, Role.COMMIT, Role.BUILD), "a");
+    private static final Member CORE =
+            new Member("core", List.of(Role.POINTER, Role.STORE, Role.COMMIT, Role.BUILD), "a");
     private static final Member NEAR = new Member("near", List.of(Role.SERVE), "a");
     private static final Member FAR = new Member("far", List.of(Role.SERVE), "eu");
 
@@ -21,7 +24,8 @@ class RemoteZonesSettingTest {
         Member builder = new Member("builder", List.of(Role.SERVE, Role.BUILD), "eu");
 
         assertThat(remote.objectionTo(List.of(CORE, NEAR, FAR))).isEmpty();
-        assertThat(remote.objectionTo(List.of(CORE, NEAR, builder)).orElseThrow()).contains("builder has another role");
+        assertThat(remote.objectionTo(List.of(CORE, NEAR, builder)).orElseThrow())
+                .contains("builder has another role");
         assertThat(remote.objectionTo(List.of(CORE, FAR)).orElseThrow()).contains("no serving node outside");
     }
 }

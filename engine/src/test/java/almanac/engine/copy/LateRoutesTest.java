@@ -43,7 +43,8 @@ class LateRoutesTest {
     void fewCopiesAndRunsAreLeftToTheStore() {
         assertThat(play(3, 2)).isEqualTo(Map.of("store", FILES));
         FileRef run = file(Address.Kind.RUN, 1);
-        assertThat(LateRoutes.plan(List.of(run), "serve-1", holders(20), LateRoutes.FEW_COPIES, _ -> true, random::nextLong))
+        assertThat(LateRoutes.plan(
+                        List.of(run), "serve-1", holders(20), LateRoutes.FEW_COPIES, _ -> true, random::nextLong))
                 .isEqualTo(Map.of(run, Route.STORE));
     }
 
@@ -54,7 +55,8 @@ class LateRoutesTest {
         holders.subList(0, old).forEach(id -> files.forEach(file -> held.add(Map.entry(id, file))));
         List<String> added = holders.subList(Math.max(1, old), copies);
         List<SequencedMap<FileRef, Route>> plans = added.stream()
-                .map(id -> LateRoutes.plan(files, id, holders, LateRoutes.FEW_COPIES, other -> !other.equals(DOWN), random::nextLong))
+                .map(id -> LateRoutes.plan(
+                        files, id, holders, LateRoutes.FEW_COPIES, other -> !other.equals(DOWN), random::nextLong))
                 .toList();
         Map<String, Integer> sent = new HashMap<>();
         for (int step = 0; step < FILES; step++) {

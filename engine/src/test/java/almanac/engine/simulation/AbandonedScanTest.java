@@ -1,12 +1,12 @@
 package almanac.engine.simulation;
 
-import almanac.engine.storage.Gateways;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.history.TableScan;
 import almanac.engine.node.Node;
+import almanac.engine.storage.Gateways;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
@@ -38,8 +38,21 @@ class AbandonedScanTest {
                 FakeDisk disk = new FakeDisk(life, node.store(), files);
                 LocalTables local = new LocalTables(
                         life,
-                        new OpenFiles(life, node.files(), disk, new Residences(life, disk.memory()), new Gateways(life, node.calls(), node.members()), 0, 0),
-                        new OpenRowSets(life, disk, new Residences(life, disk.memory()), node.store(), new Gateways(life, node.calls(), node.members()), _ -> {}),
+                        new OpenFiles(
+                                life,
+                                node.files(),
+                                disk,
+                                new Residences(life, disk.memory()),
+                                new Gateways(life, node.calls(), node.members()),
+                                0,
+                                0),
+                        new OpenRowSets(
+                                life,
+                                disk,
+                                new Residences(life, disk.memory()),
+                                node.store(),
+                                new Gateways(life, node.calls(), node.members()),
+                                _ -> {}),
                         (_, _) -> {});
                 CompletableFuture<Boolean> work;
                 try (TableScan scan = TableScan.of(node, local, node.table(TABLE))) {

@@ -1,7 +1,7 @@
 package almanac.engine.simulation;
 
-import almanac.engine.cluster.RemoteZones;
 import almanac.engine.cluster.Member;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Role;
 import almanac.engine.core.Settings;
 import java.util.List;

@@ -18,6 +18,7 @@ import almanac.engine.core.Role;
 import almanac.engine.lookup.Answer;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.port.Body;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
 import almanac.engine.protocol.UploadResult;
 import almanac.format.bytes.Address;
@@ -288,7 +289,7 @@ class CopiesTest {
         Scene.large(scene -> {
             FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1, 0);
             StagedFiles.Stage late = new StagedFiles.Stage(
-                    TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, StripeSet.ALL, null);
+                    TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, StripeSet.ALL, MappedFiles.Route.STORE);
             assertRefused(
                     ErrorCode.UNAVAILABLE,
                     () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));

@@ -1,8 +1,5 @@
 package almanac.engine.simulation;
 
-import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.Optional;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.DiskWaits;
 import almanac.engine.port.MappedFiles;
@@ -29,9 +26,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,8 +49,8 @@ final class FakeDisk implements MappedFiles {
     final FakeMemory memory;
     Consumer<String> onLoad = _ -> {};
 
-/** What a neighbour has under a name, or null. */
-BiFunction<String, String, byte[]> neighbours = (_, _) -> null;
+    /** What a neighbour has under a name, or null. */
+    BiFunction<String, String, byte[]> neighbours = (_, _) -> null;
 
     long capacityBytes = Integer.MAX_VALUE;
 
@@ -334,7 +334,10 @@ BiFunction<String, String, byte[]> neighbours = (_, _) -> null;
     }
 
     private Optional<byte[]> fromAny(List<String> sources, String name) {
-        return sources.stream().map(source -> neighbours.apply(source, name)).filter(Objects::nonNull).findFirst();
+        return sources.stream()
+                .map(source -> neighbours.apply(source, name))
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     private byte[] download(FileRef file, Route route) {

@@ -200,7 +200,8 @@ final class FakeObjects {
 
             @Override
             public boolean seemsWritable() {
-                return !outOfReachOf.contains(life) && !(network.far.contains(life.id) && network.isCut(life.id, Network.STORE));
+                return !outOfReachOf.contains(life)
+                        && !(network.far.contains(life.id) && network.isCut(life.id, Network.STORE));
             }
 
             private <T> CompletableFuture<T> transfer(Lane lane, int bytes, String what, Supplier<T> effect) {

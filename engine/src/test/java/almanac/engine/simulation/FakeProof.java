@@ -1,9 +1,9 @@
 package almanac.engine.simulation;
 
-import java.util.function.LongSupplier;
 import almanac.engine.port.Proof;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** One machine's memory, until its next reboot. The folder tells nothing, as if it were always rolled back. */
 public final class FakeProof implements Proof {
@@ -31,8 +31,8 @@ public final class FakeProof implements Proof {
 
     @Override
     public long uptimeMillis() {
-return uptime.getAsLong();
-}
+        return uptime.getAsLong();
+    }
 
     @Override
     public boolean coversFolder(long era, long revision) {

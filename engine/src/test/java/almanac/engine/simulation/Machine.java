@@ -70,7 +70,7 @@ final class Machine {
         Node node = Node.of(
                 id,
                 cluster.members,
-cluster.remote,
+                cluster.remote,
                 cluster.settings,
                 started,
                 store,
@@ -79,7 +79,7 @@ cluster.remote,
         life = started;
         FakeDisk before = disk;
         disk = new FakeDisk(life, store, files);
-disk.neighbours = (neighbour, name) -> offeredBy(started, cluster.machine(neighbour), name);
+        disk.neighbours = (neighbour, name) -> offeredBy(started, cluster.machine(neighbour), name);
         if (before != null) {
             disk.shelved.putAll(before.shelved);
         }
@@ -155,7 +155,13 @@ disk.neighbours = (neighbour, name) -> offeredBy(started, cluster.machine(neighb
             return null;
         }
         return asker.await(cluster.network
-                .<byte[]>call(asker, neighbour.id, "offer " + name, 2000, reply -> neighbour.answer(reply, () -> CompletableFuture.completedFuture(neighbour.disk.offer(name))))
+                .<byte[]>call(
+                        asker,
+                        neighbour.id,
+                        "offer " + name,
+                        2000,
+                        reply -> neighbour.answer(
+                                reply, () -> CompletableFuture.completedFuture(neighbour.disk.offer(name))))
                 .exceptionally(_ -> null));
     }
 

@@ -1,8 +1,8 @@
 package almanac.engine.simulation;
 
-import java.util.Collections;
 import almanac.engine.core.Role;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +144,11 @@ final class Nemesis {
     /** Half of the time, a node there also restarts meanwhile. */
     private void cutOffFarZone() {
         List<String> far = List.copyOf(cluster.network.far);
-        cut(far, cluster.endpoints().stream().filter(other -> !far.contains(other)).toList());
+        cut(
+                far,
+                cluster.endpoints().stream()
+                        .filter(other -> !far.contains(other))
+                        .toList());
         if (dice.chance(0.5)) {
             outside.sleep(dice.between(0, 2000));
             crash(cluster.machine(dice.among(far)));

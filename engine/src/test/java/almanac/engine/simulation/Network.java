@@ -1,10 +1,10 @@
 package almanac.engine.simulation;
 
-import java.util.LinkedHashSet;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,8 +49,8 @@ final class Network {
 
     Weather weather = Weather.CALM;
 
-/** The nodes that are {@link Cluster#FAR_MICROS} away from all else. */
-final Set<String> far = new LinkedHashSet<>();
+    /** The nodes that are {@link Cluster#FAR_MICROS} away from all else. */
+    final Set<String> far = new LinkedHashSet<>();
 
     private final World world;
     private final List<Hold> holds = new ArrayList<>();
@@ -85,8 +85,8 @@ final Set<String> far = new LinkedHashSet<>();
     }
 
     boolean isCut(String from, String to) {
-return cuts.contains(List.of(from, to));
-}
+        return cuts.contains(List.of(from, to));
+    }
 
     boolean crosses(Message message) {
         return far.contains(message.from()) != far.contains(message.to());

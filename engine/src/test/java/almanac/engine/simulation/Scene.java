@@ -1,6 +1,5 @@
 package almanac.engine.simulation;
 
-import almanac.engine.cluster.RemoteZones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import almanac.engine.Tables;
 import almanac.engine.admit.Deadlines;
 import almanac.engine.catalog.Placement;
 import almanac.engine.cluster.Member;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;

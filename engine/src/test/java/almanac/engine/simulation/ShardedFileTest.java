@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.Tables;
 import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Sharding;
+import almanac.engine.cluster.Member;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
@@ -93,8 +95,11 @@ class ShardedFileTest {
     }
 
     @Test
-    void ofTheHoldersWithOneShareOnlyOneIsSentToTheStore() {
-        Scene.nightly(scene -> {
+    void ofAZonesHoldersWithOneShareOnlyOneIsSentToTheStore() {
+        List<Member> inOneZone = Cluster.MEMBERS.stream()
+                .map(member -> new Member(member.id(), member.roles(), "a"))
+                .toList();
+        Scene.distant(inOneZone, RemoteZones.NONE, scene -> {
             createInShards(scene, 2, 2);
             scene.replace("", file(1000, "first"));
 

@@ -1,7 +1,7 @@
 package almanac.engine.simulation;
 
-import almanac.engine.cluster.RemoteZones;
 import almanac.engine.catalog.Placement;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Settings;
 import almanac.engine.task.Tasks;
 import almanac.format.rule.Terms;
@@ -38,7 +38,12 @@ final class Simulation {
             Map<String, Integer> tally) {
         this.outside = outside;
         this.dice = outside.world.dice;
-        this.cluster = new Cluster(outside, settings(dice, isNightly), dice.oneOf(3, 12, 1000), remote.names().isEmpty() ? Cluster.MEMBERS : Cluster.WITH_FAR_ZONE, remote);
+        this.cluster = new Cluster(
+                outside,
+                settings(dice, isNightly),
+                dice.oneOf(3, 12, 1000),
+                remote.names().isEmpty() ? Cluster.MEMBERS : Cluster.WITH_FAR_ZONE,
+                remote);
         if (isDear) {
             cluster.objects.becomeBucket(cluster);
         }
@@ -80,7 +85,8 @@ final class Simulation {
     /** Such a story with a remote zone, 80 ms away, that is cut off now and then. Every fourth has purges too. */
     static void runWithRemoteZone(long seed, Map<String, Integer> tally) {
         World.run(seed, outside -> {
-            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 < 2, false, Cluster.FAR, tally);
+            Simulation story =
+                    new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 5 < 2, false, Cluster.FAR, tally);
             story.keepBusy(seed % 4 == 1 ? 1 : 0, 3000, new Purger(story.work)::step);
             story.play();
         });

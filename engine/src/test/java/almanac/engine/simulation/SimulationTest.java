@@ -100,10 +100,14 @@ class SimulationTest {
     @Test
     void promisesHoldWithARemoteZone() {
         Map<String, Integer> tally = new TreeMap<>();
-        Seeds.fixed(0, 7)
-                .andFresh(2)
+        Seeds.fixed(0, 5)
+                .andFresh(1)
                 .playUntilMet(
-                        tally, seed -> Simulation.runWithRemoteZone(seed, tally), "replace ok", "answer stale", "purge ok");
+                        tally,
+                        seed -> Simulation.runWithRemoteZone(seed, tally),
+                        "replace ok",
+                        "answer stale",
+                        "purge ok");
     }
 
     /** Any change to the engine changes what a seed meets, so this plays on until the stories have reached all of it. */

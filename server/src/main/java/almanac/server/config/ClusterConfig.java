@@ -1,9 +1,9 @@
 package almanac.server.config;
 
-import almanac.engine.cluster.RemoteZones;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Membership;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.core.Role;
 import almanac.engine.core.Sha256;
 import almanac.engine.members.Policy;
@@ -208,9 +208,11 @@ public record ClusterConfig(
     }
 
     public void requireSoundRemoteZones() {
-        remoteZones().objectionTo(nodes.stream().map(NodeConfig::member).toList()).ifPresent(objection -> {
-            throw new ClusterException(objection);
-        });
+        remoteZones()
+                .objectionTo(nodes.stream().map(NodeConfig::member).toList())
+                .ifPresent(objection -> {
+                    throw new ClusterException(objection);
+                });
     }
 
     /** With a bucket, store nodes are not needed. */

@@ -94,7 +94,7 @@ public final class ClusterFiles {
         }
         ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), nodes, settings);
         config.requireEveryRole();
-config.requireSoundRemoteZones();
+        config.requireSoundRemoteZones();
         for (NodeConfig node : nodes) {
             if (Files.exists(config.folderOf(node))) {
                 throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "

@@ -88,9 +88,7 @@ final class PlacementRoutes {
     }
 
     private List<Map<String, Object>> nodes() {
-        return roster.current().with(Role.SERVE).stream()
-                .map(this::describe)
-                .toList();
+        return roster.current().with(Role.SERVE).stream().map(this::describe).toList();
     }
 
     private Map<String, Object> describe(NodeConfig node) {

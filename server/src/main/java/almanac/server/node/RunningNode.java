@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import almanac.server.config.ClusterException;
 import almanac.engine.Engine;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Placement;
@@ -168,7 +167,7 @@ public final class RunningNode implements AutoCloseable {
         Node shared = Node.of(
                 self.id(),
                 roster.members(),
-cluster.remoteZones(),
+                cluster.remoteZones(),
                 settings(cluster, heap),
                 scheduler,
                 identity.store(),

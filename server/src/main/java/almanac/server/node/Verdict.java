@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import java.util.Objects;
 import almanac.engine.catalog.Membership;
 import almanac.engine.core.Role;
 import almanac.engine.members.Wait;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -30,7 +30,9 @@ record Verdict(StandIns nodes, List<Wait> waits) {
         List<String> reasons = new ArrayList<>(outages);
         nodes.cluster().nodes().forEach(node -> flawOf(node).ifPresent(reasons::add));
         ClusterConfig cluster = nodes.cluster();
-        cluster.remoteZones().objectionTo(cluster.nodes().stream().map(NodeConfig::member).toList()).ifPresent(objection -> reasons.add(objection + "."));
+        cluster.remoteZones()
+                .objectionTo(cluster.nodes().stream().map(NodeConfig::member).toList())
+                .ifPresent(objection -> reasons.add(objection + "."));
         cluster.remoteZones().names().forEach(zone -> flawOfRemote(zone).ifPresent(reasons::add));
         waits.forEach(wait -> reasons.add(wait.text()));
         obstacles()
@@ -103,13 +105,18 @@ record Verdict(StandIns nodes, List<Wait> waits) {
     }
 
     private Optional<String> flawOfRemote(String zone) {
-        List<String> ids = nodes.cluster().nodes().stream().filter(node -> node.zoneOrNone().equals(zone)).map(NodeConfig::id).toList();
-        List<Report> reports = ids.stream().map(nodes.reports()::get).filter(Objects::nonNull).toList();
+        List<String> ids = nodes.cluster().nodes().stream()
+                .filter(node -> node.zoneOrNone().equals(zone))
+                .map(NodeConfig::id)
+                .toList();
+        List<Report> reports =
+                ids.stream().map(nodes.reports()::get).filter(Objects::nonNull).toList();
         if (!ids.isEmpty() && reports.isEmpty()) {
             return Optional.of("The remote zone " + zone + " is away.");
         }
         long lagMillis = reports.stream()
-                .mapToLong(report -> StandIns.detail(report, "serve", "lag_ms") instanceof Number lag ? lag.longValue() : 0)
+                .mapToLong(report ->
+                        StandIns.detail(report, "serve", "lag_ms") instanceof Number lag ? lag.longValue() : 0)
                 .max()
                 .orElse(0);
         return lagMillis > STALE_MILLIS

@@ -78,8 +78,9 @@ final class FeedRoute {
 
     private boolean isHeavy(long swapsPerSecond) {
         ClusterConfig config = cluster.get();
-        long wholeMirrors =
-                config.nodes().stream().filter(node -> !config.followsShare(node)).count();
+        long wholeMirrors = config.nodes().stream()
+                .filter(node -> !config.followsShare(node))
+                .count();
         long mirrors = wholeMirrors + Math.min(config.nodes().size() - wholeMirrors, Placement.DEFAULT.copies());
         return swapsPerSecond * mirrors >= config.setting("pointer_leader_feed_rate", LEADER_FEED_RATE);
     }

@@ -70,8 +70,8 @@ final class BucketMark implements StoreMarks {
     }
 
     boolean isExpected() {
-return isExpected;
-}
+        return isExpected;
+    }
 
     /**
      * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss

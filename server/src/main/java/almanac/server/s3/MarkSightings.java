@@ -1,12 +1,13 @@
 package almanac.server.s3;
 
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.List;
 import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
+
 /**
  * Looks for the bucket's mark beside prompt puts, so that an edit waits for one call and not for two. Any look counts that was sent after the put
  * was asked for. So a write that begins once the mark is gone, or is another era's, is never confirmed. Any thread.
@@ -30,7 +31,9 @@ final class MarkSightings {
         CompletableFuture<Void> seen = new CompletableFuture<>();
         awaited.add(seen);
         seen.whenComplete((_, _) -> awaited.remove(seen));
-        CompletableFuture<?>[] own = Stream.generate(this::lookOnce).limit(awaited.size() > 2 ? 1 : 2).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] own = Stream.generate(this::lookOnce)
+                .limit(awaited.size() > 2 ? 1 : 2)
+                .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(own).whenComplete((_, failure) -> {
             if (failure != null) {
                 seen.completeExceptionally(failure);

@@ -1,6 +1,5 @@
 package almanac.server.s3;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import almanac.engine.core.AlmanacException;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -135,7 +135,11 @@ public final class S3ObjectStore implements ClosableObjectStore {
         long askedNanos = System.nanoTime();
         AtomicInteger attempts = new AtomicInteger();
         CompletableFuture<Boolean> savedAtOnce = call(lane, name, client -> {
-            put(client, name, body, limit(lane).andThen(request -> request.putExecutionAttribute(Attempts.COUNTER, attempts)));
+            put(
+                    client,
+                    name,
+                    body,
+                    limit(lane).andThen(request -> request.putExecutionAttribute(Attempts.COUNTER, attempts)));
             return attempts.get() == 1 && System.nanoTime() - askedNanos < BESIDE_NANOS;
         });
         CompletableFuture<Void> seen = sightings.next();
@@ -150,7 +154,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
         });
     }
 
-    private void put(S3Client client, String name, RequestBody body, Consumer<AwsRequestOverrideConfiguration.Builder> options) {
+    private void put(
+            S3Client client, String name, RequestBody body, Consumer<AwsRequestOverrideConfiguration.Builder> options) {
         try {
             client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(options), body);
             isDenied = false;

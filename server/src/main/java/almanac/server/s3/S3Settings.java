@@ -96,7 +96,7 @@ public record S3Settings(
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)
                         .addExecutionInterceptor(new WholeReplies())
-.addExecutionInterceptor(new Attempts())
+                        .addExecutionInterceptor(new Attempts())
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(connections)

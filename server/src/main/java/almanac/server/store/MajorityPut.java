@@ -82,7 +82,7 @@ final class MajorityPut {
         this.length = content.length();
         this.majority = placement.majority();
         this.holders = placement.holders(name);
-this.placement = placement;
+        this.placement = placement;
     }
 
     /** The result says whether every call has finished reading the content. */
@@ -106,7 +106,8 @@ this.placement = placement;
     private @Nullable Replica leastBusyBesides(@Nullable Replica other) {
         return holders.stream()
                 .filter(holder -> !holder.equals(other) && holder.isResponsive() && !isBehind(holder))
-                .min(Comparator.comparing((Replica holder) -> !placement.isNear(holder)).thenComparingLong(holder -> holder.burden(length)))
+                .min(Comparator.comparing((Replica holder) -> !placement.isNear(holder))
+                        .thenComparingLong(holder -> holder.burden(length)))
                 .orElse(null);
     }
 

@@ -1,11 +1,11 @@
 package almanac.server.store;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import almanac.engine.port.StoreEpoch;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

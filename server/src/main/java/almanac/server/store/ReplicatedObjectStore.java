@@ -1,7 +1,5 @@
 package almanac.server.store;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.FairQueue;
 import almanac.engine.port.ObjectStore;
@@ -17,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -278,7 +278,9 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     }
 
     private boolean exists(String name) {
-        return get(name, 0, 0, Lane.BULK).handle((_, failure) -> failure == null).join();
+        return get(name, 0, 0, Lane.BULK)
+                .handle((_, failure) -> failure == null)
+                .join();
     }
 
     /** A put ends with a majority. Fetching from those would send the object to this zone a second time, and slow the first. */

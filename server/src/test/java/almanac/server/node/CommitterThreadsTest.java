@@ -1,12 +1,12 @@
 package almanac.server.node;
 
-import almanac.engine.cluster.RemoteZones;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.build.Compactor;
 import almanac.engine.cluster.Member;
+import almanac.engine.cluster.RemoteZones;
 import almanac.engine.commit.Committer;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;

@@ -1,29 +1,32 @@
 package almanac.server.s3;
 
-import almanac.engine.port.ObjectStore;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.Queue;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.InetSocketAddress;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.util.function.IntSupplier;
-import org.junit.jupiter.api.Timeout;
-import almanac.server.store.StoreCluster;
+
+import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
-import java.util.ArrayList;
-import io.vertx.core.http.HttpServer;
-import org.junit.jupiter.api.AfterEach;
-import java.net.InetAddress;
-import java.util.List;
+import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpExchange;
+import io.vertx.core.http.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntSupplier;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A bucket on loopback that holds only its mark, and whose puts the test answers. */
 @Timeout(120)

@@ -1,14 +1,16 @@
 package almanac.server.store;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
+
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class NearReplicasTest {
     private static final List<String> ZONES = List.of("a", "b", "c");
 
