@@ -6,6 +6,7 @@ import almanac.client.FakeHttpNode.Answer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SidesTest extends FakeCluster {
     /** The copy {@code c} is in a remote zone. */

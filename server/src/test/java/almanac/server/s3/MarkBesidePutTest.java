@@ -7,7 +7,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Troubles;
 import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpExchange;
-import io.vertx.core.http.HttpServer;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,6 +48,10 @@ class MarkBesidePutTest {
                 Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
         store = new S3ObjectStore(S3Settings.of(settings, KEYS), new Troubles(() -> 0));
         store.mark().expect();
+        // The SDK loads its classes in a lane that has the patience for that.
+        puts.add(() -> 200);
+        store.put("base/a", new byte[1], ObjectStore.Lane.BULK).join();
+        looks.drainPermits();
     }
 
     @AfterEach
@@ -111,6 +115,7 @@ class MarkBesidePutTest {
             } else {
                 int status = hasMark ? 200 : 404;
                 looks.release();
+                exchange.getResponseHeaders().set("Content-Length", "0");
                 exchange.sendResponseHeaders(status, -1);
             }
         }
