@@ -13,6 +13,7 @@ import { kinds } from "./kinds.js";
 import { loading } from "./loading.js";
 import { proxies } from "./proxies.js";
 import { refusals } from "./refusals.js";
+import { reviews } from "./reviews.js";
 import { slips } from "./slips.js";
 import { transfers } from "./transfers.js";
 import { typing } from "./typing.js";
@@ -33,6 +34,7 @@ describe("the web page", { timeout: 2_400_000 }, () => {
     finding,
     feeds,
     refusals,
+    reviews,
     transfers,
     proxies,
   ])

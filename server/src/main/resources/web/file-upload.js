@@ -1,6 +1,6 @@
 // One file on its way into a table: what it is, its preview, its commit, and what became of the edits.
 
-import { OutcomeUnknown } from "./api.js";
+import { hasCode, OutcomeUnknown } from "./api.js";
 import { apostropheQuestion, findApostrophes, withoutApostrophes } from "./apostrophes.js";
 import { clashTable, heldClashes, previewedClashes } from "./clashes.js";
 import { confirm } from "./dialogs.js";
@@ -41,6 +41,7 @@ export class FileUpload extends State {
   #table;
   #options;
   #isInSight;
+  #onReview;
   /** @type {import("./preact.js").RefObject<HTMLFormElement>} */
   #form = createRef();
   /** @type {{example?: string} | null | undefined} undefined until the file is searched, and null once none is in doubt */
@@ -50,13 +51,15 @@ export class FileUpload extends State {
    * @param {import("./table.js").Table} table
    * @param {File} file
    * @param {() => boolean} isInSight
+   * @param {() => Promise<void>} onReview is called once the file is in review, and no longer this one's
    */
-  constructor(table, file, isInSight) {
+  constructor(table, file, isInSight, onReview) {
     super();
     this.file = file;
     this.#table = table;
     this.#options = new UploadOptions(table.description);
     this.#isInSight = isInSight;
+    this.#onReview = onReview;
     this.#start();
   }
 
@@ -208,6 +211,7 @@ export class FileUpload extends State {
       actions(
         button("Preview changes", () => this.#preview(), { class: "primary" }),
         button("Upload without a preview", async () => (await this.#isSettled()) && this.#commit(this.#options.read())),
+        this.#reviewButton(),
       ),
       this.#options.mode !== "edits" && report.expiryWarning(this.#table),
     ];
@@ -229,6 +233,15 @@ export class FileUpload extends State {
       async (cancelled) =>
         finish(await runUpload(this.#table, this.file, options, steps.show, cancelled, checkBase), cancelled),
     );
+  }
+
+  /** Only a whole file can be reviewed. */
+  #reviewButton() {
+    const { mode } = this.#options;
+    const send = async () => {
+      if (await this.#isSettled()) await this.#run({ ...this.#options.read(), review: true }, this.#onReview);
+    };
+    return mode !== "merge" && mode !== "edits" && button("Send for review", send);
   }
 
   async #preview() {
@@ -269,6 +282,7 @@ export class FileUpload extends State {
         element("h2", {}, "What will change"),
         actions(
           button("Preview again", () => this.#preview()),
+          this.#reviewButton(),
           button(`${verb} ${table.name}`, () => this.#commitAsPreviewed(agreed, previewed, preview), {
             class: "primary",
           }),
@@ -416,6 +430,7 @@ export class FileUpload extends State {
         expired
           ? button("Export again", () => offerExport(table, table.version))
           : button("Try again", () => this.#start()),
+        hasCode(error, "too_many_changed") && this.#reviewButton(),
       ),
     ];
     const end = error instanceof OutcomeUnknown ? "may or may not be saved" : "failed";

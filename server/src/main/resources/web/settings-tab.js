@@ -26,11 +26,19 @@ const LABELS = {
   merge_hours: "Hours for which merged rows stand",
   allow_shrink: "Allow files with far fewer rows",
   max_removed_percent: "Most keys that a file may remove, in percent",
+  max_changed_percent: "Most rows that a file may change without a review, in percent",
   deletions_expire_in: "Seconds for which a deleted key is remembered",
   overwrite_edits: "Uploads replace earlier edits by default",
 };
 
-const NUMBERS = ["copies", "settle_hours", "merge_hours", "max_removed_percent", "deletions_expire_in"];
+const NUMBERS = [
+  "copies",
+  "settle_hours",
+  "merge_hours",
+  "max_removed_percent",
+  "max_changed_percent",
+  "deletions_expire_in",
+];
 
 /**
  * By the table's path, since a save outlasts its form.
@@ -69,6 +77,7 @@ export class SettingsTab extends State {
       settle_hours: `${settings.settle_hours}`,
       merge_hours: `${settings.merge_hours}`,
       max_removed_percent: `${settings.max_removed_percent ?? ""}`,
+      max_changed_percent: `${settings.max_changed_percent ?? ""}`,
       deletions_expire_in: `${settings.deletions_expire_in ?? ""}`,
     };
     const lastOf = (/** @type {Change[]} */ changes, /** @type {Name} */ name) =>
@@ -136,6 +145,11 @@ export class SettingsTab extends State {
           LABELS.max_removed_percent,
           input(fields, "max_removed_percent", { type: "number", min: 0, max: 100, step: "any" }),
           "Leave it empty for no limit.",
+        ),
+        field(
+          LABELS.max_changed_percent,
+          input(fields, "max_changed_percent", { type: "number", min: 0, step: "any" }),
+          "Added and removed rows count too. Leave it empty for no limit.",
         ),
         field(
           LABELS.deletions_expire_in,

@@ -77,6 +77,7 @@ interface Settings {
   merge_hours: number;
   allow_shrink: boolean;
   max_removed_percent: number | null;
+  max_changed_percent: number | null;
   deletions_expire_in: number | null;
 }
 
@@ -173,7 +174,7 @@ interface Preview extends UploadResult {
 }
 
 interface UploadStatus {
-  state: "open" | "building" | "staging" | "committed" | "refused" | "aborted";
+  state: "open" | "building" | "staging" | "in_review" | "committed" | "refused" | "aborted";
   progress: { files_done: number; files: number };
   result?: UploadResult;
   error?: Problem;

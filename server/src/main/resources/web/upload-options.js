@@ -31,6 +31,7 @@ export class UploadOptions extends State {
     on_clash: "edit",
     expect_rows: "",
     allow_shrink: false,
+    allow_large_change: false,
     duplicates: "",
     allow_schema_change: false,
     allow_empty: false,
@@ -65,6 +66,7 @@ export class UploadOptions extends State {
       match: named.match === "exact" ? null : named.match,
       // Left unsaid, it follows from allow_empty too.
       allow_shrink: named.allow_shrink === this.#shrinksFreely ? null : named.allow_shrink,
+      allow_large_change: named.allow_large_change || null,
       rename: this.renames.filter(({ name }) => name.trim()).map(({ old, name }) => `${old}:${name.trim()}`),
       on_clash: isAs("keep") ? named.on_clash : null,
       overwrite_merges: (mode === "whole" && named.overwrite_merges) || null,
@@ -218,6 +220,8 @@ export class UploadOptions extends State {
       ),
       description && choice(checkbox(named, "allow_schema_change"), "Allow added or missing columns"),
       description && choice(checkbox(named, "allow_shrink"), "Allow far fewer rows than before"),
+      typeof description?.settings.max_changed_percent === "number" &&
+        choice(checkbox(named, "allow_large_change"), "Allow more changes than the table's limit"),
       choice(checkbox(named, "allow_empty"), "Allow a file with no rows"),
       element("div", "stack renames", renames),
       description && actions(button(FIELDS.rename, () => this.#addRename())),

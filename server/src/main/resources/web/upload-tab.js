@@ -4,12 +4,14 @@ import { button, element, paragraph } from "./dom.js";
 import { FileUpload } from "./file-upload.js";
 import { bytes } from "./format.js";
 import { createRef } from "./preact.js";
+import { Reviews } from "./review.js";
 import { State } from "./store.js";
-import { toastError } from "./toasts.js";
+import { toastError, toastFrom } from "./toasts.js";
 
 export class UploadTab extends State {
   /** @type {FileUpload | null} */
   upload = null;
+  #reviews;
   #left = AbortSignal.abort();
   /** @type {import("./preact.js").RefObject<HTMLInputElement>} */
   #picker = createRef();
@@ -18,18 +20,31 @@ export class UploadTab extends State {
   constructor(table) {
     super();
     this.table = table;
+    this.#reviews = new Reviews(table);
   }
 
   /** @param {AbortSignal} left */
   shownUntil(left) {
     this.#left = left;
+    this.#reviews.reload();
     return this;
   }
 
   /** @param {File} file */
   choose(file) {
     if (this.upload?.isBusy) return toastError("An upload to this table is still running. Wait for it, or cancel it.");
-    this.upload = new FileUpload(this.table, file, () => this.#isInSight());
+    this.upload = new FileUpload(
+      this.table,
+      file,
+      () => this.#isInSight(),
+      () => this.#cameIntoReview(),
+    );
+  }
+
+  async #cameIntoReview() {
+    await this.#reviews.reload();
+    this.upload = null;
+    toastFrom(this.table.name, "The file waits for an approval in its Upload tab");
   }
 
   /** A file that is dropped on another tab arrives before this one is drawn. */
@@ -50,6 +65,7 @@ export class UploadTab extends State {
       upload && element("div", {}, element("h2", {}, upload.file.name), element("small", {}, bytes(upload.file.size)));
     return [
       element("input", { type: "file", accept, hidden: true, ref: this.#picker, onChange }),
+      this.#reviews.draw(),
       upload
         ? element(
             "div",

@@ -12,6 +12,7 @@ export const REMEDIES = [
   ["format", "jsonl", "Read as JSON Lines"],
   ["format", "parquet", "Read as Parquet"],
   ["allow_shrink", "true", "The file is whole"],
+  ["allow_large_change", "true", "The change is meant"],
   ["on_clash", "edit", "Keep the edits"],
   ["on_clash", "file", "Take the file's values"],
   ["trim", "true", "Remove the spaces"],
@@ -38,6 +39,7 @@ export const FIELDS = {
   range_end: "Column of last addresses",
   range_prefix: "Column of lengths or netmasks",
   rename: "Rename a column",
+  review: "Send for review",
   skip_lines: "Lines above the header",
 };
 

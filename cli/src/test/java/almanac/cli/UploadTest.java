@@ -66,6 +66,30 @@ class UploadTest {
     }
 
     @Test
+    void aFileInReviewIsReadAndThenApproved() throws Exception {
+        almanac.write("reviewed.csv", "sku,note\nk0,old\n");
+        almanac.ok("upload acme/reviewed reviewed.csv");
+        almanac.ok("table set acme/reviewed --max-changed-percent 50");
+        almanac.write("reviewed.csv", FILE);
+        String upload = "upload acme/reviewed reviewed.csv --part-size 2";
+        assertThat(almanac.run(upload).expect(Exit.CONFLICT).err()).contains("--review", "--allow-large-change");
+
+        String id = almanac.ok(upload + " --review --json")
+                .json()
+                .required("upload")
+                .asString();
+        assertThat(almanac.ok("get acme/reviewed k0 --column note --upload " + id)
+                        .out())
+                .isEqualTo(NOTE + "\n");
+        assertThat(almanac.ok("export acme/reviewed --columns sku --upload " + id)
+                        .out())
+                .hasLineCount(ROWS + 1);
+        assertThat(almanac.ok("get acme/reviewed k0 --column note").out()).isEqualTo("old\n");
+        assertThat(almanac.ok("uploads approve acme/reviewed " + id).out()).contains("version 2");
+        almanac.ok("table set acme/reviewed --max-changed-percent none");
+    }
+
+    @Test
     void aListThatMayBeAReportIsInDoubtUnlessItsTableHasJustThatColumn() throws Exception {
         String accounts = IntStream.range(0, ROWS)
                 .mapToObj(row -> "github|octocat" + row + "\n")

@@ -1,11 +1,13 @@
 package almanac.client;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A handle on one table. Thread-safe and cheap to make. {@link Almanac} says how calls fail. */
@@ -104,6 +106,11 @@ public final class Table {
         return configure(Map.of("max_removed_percent", percent));
     }
 
+    /** Refuses a replace that would add, change and remove more than this share of the rows, with {@code too_many_changed}. Null ends that. */
+    public JsonTree setMaxChangedPercent(@Nullable Double percent) {
+        return configure(Collections.singletonMap("max_changed_percent", percent));
+    }
+
     /** The {@link WriteOptions#expiresIn} of later deletions of keys that the last file lacks. Null for never. */
     public JsonTree setDeletionsExpireIn(@Nullable Duration time) {
         return configure(Map.of("deletions_expire_in", time == null ? "never" : Edit.seconds(time)));
@@ -148,7 +155,7 @@ public final class Table {
     /**
      * Erases the deleted rows and the history for good, of a dropped table too. It makes no version, and returns the one at which
      * it began: a row that was deleted after that needs another purge. A deleted row's key and fingerprints of its cells stay, as
-     * docs/run/erasing.md describes. It takes about as long as an upload of the table, and is refused while one is open.
+     * docs/run/erasing.md describes. It takes about as long as an upload of the table, and is refused while one is open. It ends those in review.
      */
     public Commit purge() {
         return purge(WriteOptions.DEFAULT);
@@ -516,14 +523,19 @@ public final class Table {
     }
 
     private Export export(Selection selection, String format) {
+        return export(path, selection, format, version -> ".v" + version);
+    }
+
+    /** Of the table or of an upload to it, whichever has that path. */
+    Export export(String source, Selection selection, String format, LongFunction<String> label) {
         Call call =
-                selection.applyTo(Call.get(path + "/export")).option("format", format.equals("csv") ? null : format);
+                selection.applyTo(Call.get(source + "/export")).option("format", format.equals("csv") ? null : format);
         Response response = transport.send(
                 call.header("Accept-Encoding", ExportBody.acceptedCoding()).streamed());
         long version = response.headers().firstValueAsLong("Almanac-Version").orElseThrow();
         return new Export(
                 version,
-                name.table() + (selection.isWhole() ? "" : ".selection") + ".v" + version + "." + format,
+                name.table() + (selection.isWhole() ? "" : ".selection") + label.apply(version) + "." + format,
                 new ExportBody(response, format.equals("parquet")));
     }
 

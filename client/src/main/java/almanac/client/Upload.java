@@ -1,6 +1,7 @@
 package almanac.client;
 
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -126,7 +127,7 @@ public final class Upload {
         }
     }
 
-    /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */
+    /** Commits parts 1 to {@code parts}, and returns when the upload has ended or is in review. */
     public UploadResult commit(int parts) {
         return new UploadResult(transport.json(commitCall(parts).lengthy(), "version"));
     }
@@ -157,7 +158,7 @@ public final class Upload {
     }
 
     /**
-     * Waits for the upload to end, and shows {@code progress} each status on the way.
+     * Waits for the upload to end or to come into review, and shows {@code progress} each status on the way.
      *
      * @throws RefusedException if it was refused or aborted
      * @throws UnavailableException if its state can't be learned. It may have committed, or may yet
@@ -190,6 +191,36 @@ public final class Upload {
         }
     }
 
+    /** For an upload in review: the rows that the table would have if it were approved now, in the order of the keys. */
+    public List<Optional<Map<String, String>>> lookup(List<String> keys) {
+        Call call = Call.query(path + "/lookup", Map.of("keys", Query.sendable(keys)));
+        return Json.list(transport.json(call.lengthy(), "rows").required("rows"), Json::row);
+    }
+
+    /** The same for all rows. Its version is the one that they are set against. The caller closes it. */
+    public Export export() {
+        return export(Selection.ALL);
+    }
+
+    public Export export(Selection selection) {
+        return table.export(path, selection, "csv", version -> ".review-" + id);
+    }
+
+    public Export exportParquet(Selection selection) {
+        return table.export(path, selection, "parquet", version -> ".review-" + id);
+    }
+
+    /** Commits an upload that is in review. A refusal other than {@code forbidden} ends it. */
+    public UploadResult approve() {
+        return approve(WriteOptions.DEFAULT);
+    }
+
+    public UploadResult approve(WriteOptions options) {
+        return new UploadResult(transport.json(
+                options.applyTo(Call.write("POST", path + "/approve")).lengthy(), "version"));
+    }
+
+    /** It is also how an upload in review is rejected. */
     public JsonTree abort() {
         return transport.json(Call.write("DELETE", path), "state");
     }

@@ -107,6 +107,11 @@ public final class UploadOptions {
         return with("allow_shrink", allow);
     }
 
+    /** Whether to accept a file that changes more rows than the table's {@code max_changed_percent} allows. */
+    public UploadOptions allowLargeChange(boolean allow) {
+        return with("allow_large_change", allow);
+    }
+
     /** Refuses a file with any other number of rows. */
     public UploadOptions expectRows(long rows) {
         return with("expect_rows", rows);
@@ -140,6 +145,11 @@ public final class UploadOptions {
     /** Whether to only report what would change. */
     public UploadOptions dryRun(boolean dryRun) {
         return with("dry_run", dryRun);
+    }
+
+    /** Whether a replace stops where it would commit, with a dry run's counts, until {@link Upload#approve} or {@link Upload#abort}. */
+    public UploadOptions review(boolean review) {
+        return with("review", review);
     }
 
     /** Whether to make the table if there is none, which is the default. */

@@ -3,13 +3,18 @@ package almanac.client;
 import java.util.List;
 import java.util.Optional;
 
-/** What an upload did or, after a dry run, would do. */
+/** What an upload did or, after a dry run or in review, would do. */
 public record UploadResult(JsonTree json) implements Reply {
     public String upload() {
         return json.required("upload").asString();
     }
 
-    /** The version that it committed or, after a dry run, was compared with. */
+    /** Whether nothing is committed yet, and it waits for {@link Upload#approve}. */
+    public boolean isInReview() {
+        return json.path("state").asString("").equals("in_review");
+    }
+
+    /** The version that it committed or, after a dry run or in review, was compared with. */
     public long version() {
         return count("version");
     }
@@ -117,7 +122,7 @@ public record UploadResult(JsonTree json) implements Reply {
     }
 
     /**
-     * Whether {@link #added}, {@link #changed} and {@link #removed} were counted: against the table in a dry run, against the
+     * Whether {@link #added}, {@link #changed} and {@link #removed} were counted: against the table in a dry run or a review, against the
      * base for a file that is saved as edits, and otherwise against the previous file, if the two were compared.
      */
     public boolean hasChanges() {

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** How far an upload has come. */
 public record UploadStatus(JsonTree json) implements Reply {
-    /** One of {@code open}, {@code building}, {@code staging}, {@code committed}, {@code refused} and {@code aborted}. */
+    /** One of {@code open}, {@code building}, {@code staging}, {@code in_review}, {@code committed}, {@code refused} and {@code aborted}. */
     public String state() {
         return json.required("state").asString();
     }

@@ -50,6 +50,7 @@ import almanac.engine.tenant.Tenants;
 import almanac.engine.tenant.TokenExpiry;
 import almanac.engine.tenant.Tokens;
 import almanac.engine.upload.PartUploads;
+import almanac.engine.upload.Reviews;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
 import almanac.engine.usage.UsageCounter;
@@ -69,7 +70,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Engine {
     /** What only builders do. Other nodes forward these requests to {@link #builderFor}. */
-    public record Builder(UploadLog log, Uploads uploads, PartUploads parts, Purges purges) {}
+    public record Builder(UploadLog log, Uploads uploads, PartUploads parts, Purges purges) {
+        public Reviews reviews() {
+            return parts.reviews();
+        }
+    }
 
     private final Node node;
     private final Budget budget;

@@ -33,7 +33,7 @@ public final class Sources {
             "s3_region",
             "s3_credentials");
     private static final List<String> OWN_OPTIONS =
-            List.of("source", "if_source", "base", "as_edits", "dry_run", "same_as");
+            List.of("source", "if_source", "base", "as_edits", "dry_run", "review", "same_as");
     private static final Duration USUAL_PERIOD = Duration.ofMinutes(5);
     private static final Duration USUAL_VERIFY = Duration.ofDays(1);
     private static final long MAX_SECONDS = 366 * 86_400;

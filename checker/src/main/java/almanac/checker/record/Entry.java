@@ -66,8 +66,11 @@ public sealed interface Entry {
         CUT,
         /** Another request under a key that has an outcome. */
         REUSE,
+        /** It may be a whole upload that comes into review. */
         OPEN,
         PART,
+        /** A lookup in an upload that is in review. The reply has its keys too. */
+        LOOK,
         /** A commit that doesn't wait. */
         ACCEPT,
         POLL,

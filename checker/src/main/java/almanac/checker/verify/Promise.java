@@ -16,6 +16,7 @@ public enum Promise {
     HELD_EDITS("The list of held edits is exactly what the rule leaves"),
     WHOLE_FILES("No file commits that has shrunk or was cut, unless that was allowed"),
     DRY_RUNS("A dry run counts the rows that a commit would add, change and remove"),
+    REVIEWS("A lookup in an upload in review is exactly what its approval would leave"),
     COLUMNS("Columns change only when allowed, and never at the cost of an edit"),
     UPLOADS_END("An accepted upload ends without its client"),
     WRITES_END("Every write gets an outcome once the faults end"),

@@ -1,17 +1,22 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Json;
 import almanac.checker.record.Request;
 import almanac.reference.Count;
 import almanac.reference.Incoming.Rows;
 import almanac.reference.LateUndo;
 import almanac.reference.Meeting;
 import almanac.reference.Merges;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that an upload, a restore or an undo was free to commit, and applies it to the model. */
 final class Replacement {
@@ -119,6 +124,19 @@ final class Replacement {
                 key -> merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key),
                 key -> merge.result(meeting, key));
         report.check(Promise.DRY_RUNS, counts(expected), () -> "Expected " + expected + ": " + write);
+    }
+
+    /** An edit that would refuse the approval needn't refuse a lookup of other keys. */
+    void checkLookup(Call look, Report report) {
+        if (meeting.mayConflict()) {
+            return;
+        }
+        List<@Nullable Map<String, String>> expected = new ArrayList<>();
+        List<@Nullable Map<String, String>> got = new ArrayList<>();
+        look.reply().path("keys").forEach(key -> expected.add(merge.result(meeting, key.asString())));
+        look.reply().path("rows").forEach(row -> got.add(Json.row(row)));
+        report.check(
+                Promise.REVIEWS, !merge.hasRival() && got.equals(expected), () -> "Expected " + expected + ": " + look);
     }
 
     private boolean countsFit() {

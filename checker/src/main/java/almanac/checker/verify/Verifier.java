@@ -133,11 +133,35 @@ public final class Verifier {
                 history.replacement(write).checkDryRun(report);
             }
         }
+        checkReviews(calls, history);
         new Reads(history, refusals, report).check(name, calls);
         return new Table(
                 history,
                 Stream.concat(start.kept().stream(), start.writes().stream())
                         .collect(Collectors.toMap(Write::name, write -> write)));
+    }
+
+    private void checkReviews(List<Call> calls, History history) {
+        Map<String, Call> openings = new HashMap<>();
+        calls.stream()
+                .filter(call -> call.step() == Entry.Step.OPEN
+                        && Write.isInReview(call.reply())
+                        && history.reaches(call.version()))
+                .forEach(call -> openings.put(call.key(), call));
+        openings.values()
+                .forEach(call -> history.replacement(Write.inReview(call, call.version()))
+                        .checkDryRun(report));
+        for (Call look : calls) {
+            Call opening = openings.get(look.key());
+            if (look.step() == Entry.Step.LOOK
+                    && look.status() == 200
+                    && opening != null
+                    && history.reaches(look.version())) {
+                report.check(
+                        Promise.REVIEWS, look.version() >= history.known.before(look.startMicros()), look::toString);
+                history.replacement(Write.inReview(opening, look.version())).checkLookup(look, report);
+            }
+        }
     }
 
     /** An attempt is recorded when it ends. All have ended once the final reads begin. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All attempts under one idempotency key, reduced to their outcome.
@@ -58,8 +59,26 @@ record Write(
         return result.path(field).asLong(-1);
     }
 
+    /** Whether its result only tells what a commit would do. */
     boolean dryRun() {
-        return request instanceof Request.Upload upload && upload.intent() == Intent.DRY_RUN;
+        return isInReview(result) || (request instanceof Request.Upload upload && upload.intent() == Intent.DRY_RUN);
+    }
+
+    static boolean isInReview(JsonNode reply) {
+        return reply.path("state").asString("").equals("in_review");
+    }
+
+    /** An upload as it came into review, but set against a version that may be later. */
+    static Write inReview(Call opening, long version) {
+        ObjectNode reply = ((ObjectNode) opening.reply().deepCopy()).put("version", version);
+        return new Write(
+                name(opening),
+                opening.request(),
+                opening.startMicros(),
+                opening.endMicros(),
+                -1,
+                opening.endMicros(),
+                reply);
     }
 
     Stream<Edit> edits() {

@@ -3,6 +3,7 @@ package almanac.checker.workload;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
 import almanac.checker.record.Request;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
@@ -22,7 +23,9 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Makes the writes that change a whole table: uploads, restores, undos and drops. */
 final class Uploader {
@@ -31,6 +34,7 @@ final class Uploader {
     /** Under the 5 s after which Java's HTTP client sends a body without the go-ahead. */
     private static final Duration CUT_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HELD_TIMEOUT = Duration.ofMinutes(1);
 
     private final Session session;
@@ -70,7 +74,7 @@ final class Uploader {
             sendTwice(random);
             return;
         }
-        switch (random.nextInt(15)) {
+        switch (random.nextInt(18)) {
             case 0, 1 -> writes.write(random, new Request.Restore(earlierVersion(random, 60), options(random)));
             case 2 -> writes.write(random, upload(random, random.nextBoolean() ? Intent.DRY_RUN : Intent.BROKEN_FILE));
             case 3, 8 -> cutShort(random, upload(random, random.nextInt(4) > 0 ? Intent.COMMIT : Intent.GIVE_UP));
@@ -83,6 +87,7 @@ final class Uploader {
                         random,
                         upload(random, random.nextBoolean() ? Intent.GIVE_UP : Intent.ABORT_AFTER_COMMIT),
                         false);
+            case 15, 16, 17 -> review(random, upload(random, random.nextInt(5) > 0 ? Intent.COMMIT : Intent.GIVE_UP));
             default -> inParts(random, upload(random, Intent.COMMIT), random.nextBoolean());
         }
     }
@@ -231,6 +236,54 @@ final class Uploader {
         } else {
             followUp(random, commit(random, key, upload, path, parts, waits));
         }
+    }
+
+    /** Sends a replace for review, looks up keys in it while others write, and then approves or rejects it. */
+    private void review(RandomGenerator random, Upload plain) {
+        if (plain.file().merges()) {
+            inParts(random, plain, true);
+            return;
+        }
+        Map<String, String> more = new HashMap<>(plain.more());
+        more.put("review", "true");
+        Upload upload = new Upload(
+                plain.file(), plain.options(), plain.overwriteEdits(), plain.allowSchemaChange(), plain.intent(), more);
+        String key = writes.newKey();
+        BodyPublisher csv = BodyPublishers.ofByteArray(upload.file().csv(session.keying(), 1, 1));
+        Message send = new Message("POST", session.path() + writes.route(upload), csv, Map.of("Idempotency-Key", key));
+        Call held = writes.settle(random, key, Step.OPEN, upload, send);
+        if (held.status() != 200) {
+            return;
+        }
+        String path = session.path() + "/uploads/" + held.reply().path("upload").asString();
+        for (int looks = random.nextInt(1, 4); looks > 0; looks--) {
+            lookInto(random, key, upload, path);
+            Session.pause(random.nextInt(500));
+        }
+        if (upload.intent() == Intent.GIVE_UP) {
+            writes.settle(random, key, Step.ABORT, upload, Message.of("DELETE", path));
+            return;
+        }
+        committing.run();
+        Message approve = Message.of("POST", path + "/approve").with("Idempotency-Key", key + "-approve");
+        followUp(random, writes.settle(random, key, Step.WRITE, upload, approve).reply());
+    }
+
+    private void lookInto(RandomGenerator random, String key, Upload upload, String path) {
+        // Most edits are of the first keys.
+        List<String> keys = Stream.generate(() -> DataFile.key(
+                        random.nextInt(1 + random.nextInt(Math.min(upload.file().span(), 200)))))
+                .limit(20)
+                .toList();
+        Message lookup = Message.of(
+                "POST", path + "/lookup", Map.of("keys", session.keying().asked(keys)));
+        session.call(session.anyNode(random), key, Step.LOOK, upload, node -> {
+            Reply reply = session.http.send(node, lookup, LOOK_TIMEOUT);
+            if (reply.status() == 200) {
+                ((ObjectNode) reply.json()).set("keys", Json.MAPPER.valueToTree(keys));
+            }
+            return reply;
+        });
     }
 
     /** Merges other rows for some of the keys of a merge that is open. */

@@ -60,6 +60,13 @@ public final class ExportCommand extends TableCommand {
     Long version;
 
     @Option(
+            names = "--upload",
+            paramLabel = "UPLOAD",
+            description = "In place of a version: the rows as this upload in review would leave them.")
+    @Nullable
+    String upload;
+
+    @Option(
             names = {"-o", "--output"},
             paramLabel = "PATH",
             description =
@@ -102,6 +109,9 @@ public final class ExportCommand extends TableCommand {
 
     @Override
     protected Exit run(Table table) throws IOException, InterruptedException {
+        if (upload != null && (follows || version != null)) {
+            throw new Failure(Exit.USAGE, "--upload takes neither --version nor --follow");
+        }
         if (!follows) {
             export(table);
         } else if (path == null
@@ -121,7 +131,7 @@ public final class ExportCommand extends TableCommand {
     /** Returns the version. */
     private long export(Table table) throws IOException {
         try (Export export = open(table)) {
-            if (!follows && wheres.isEmpty() && contained == null && columns.isEmpty()) {
+            if (!follows && upload == null && wheres.isEmpty() && contained == null && columns.isEmpty()) {
                 note(table, export);
             }
             if (path == null || isStandardOutput(path)) {
@@ -138,7 +148,8 @@ public final class ExportCommand extends TableCommand {
             long bytes = save(export, file);
             output.result(
                     Map.of("version", export.version(), "file", file.toString(), "bytes", bytes),
-                    () -> "Wrote version " + export.version() + " to " + file + " (" + Text.bytes(bytes) + ").");
+                    () -> "Wrote " + (upload == null ? "version " + export.version() : "upload " + upload) + " to "
+                            + file + " (" + Text.bytes(bytes) + ").");
             return export.version();
         }
     }
@@ -161,8 +172,14 @@ public final class ExportCommand extends TableCommand {
                 ? FileFormat.PARQUET
                 : name.matches("(?s).*\\.(jsonl|ndjson|json)") ? FileFormat.JSONL : FileFormat.CSV;
         return switch (format == null ? named : format) {
-            case CSV -> table.export(selection());
-            case PARQUET -> table.exportParquet(selection());
+            case CSV ->
+                upload == null
+                        ? table.export(selection())
+                        : table.upload(upload).export(selection());
+            case PARQUET ->
+                upload == null
+                        ? table.exportParquet(selection())
+                        : table.upload(upload).exportParquet(selection());
             case JSONL -> throw new Failure(Exit.USAGE, "an export is CSV or Parquet. Name a .csv or .parquet file");
         };
     }
@@ -273,7 +290,7 @@ public final class ExportCommand extends TableCommand {
         return sink;
     }
 
-    private static long copy(Export export, OutputStream sink, boolean quiet) throws IOException {
+    private long copy(Export export, OutputStream sink, boolean quiet) throws IOException {
         AtomicLong bytes = new AtomicLong();
         long startNanos = System.nanoTime();
         byte[] buffer = new byte[1 << 20];
@@ -288,14 +305,14 @@ public final class ExportCommand extends TableCommand {
         return bytes.get();
     }
 
-    private static int read(Export export, byte[] buffer) {
+    private int read(Export export, byte[] buffer) {
         try {
             return export.stream().readNBytes(buffer, 0, buffer.length);
         } catch (IOException e) {
             throw new Failure(
                     Exit.UNAVAILABLE,
-                    "the export was cut short (" + e.getMessage() + "). Run it again with --version "
-                            + export.version());
+                    "the export was cut short (" + e.getMessage() + "). Run it again"
+                            + (upload == null ? " with --version " + export.version() : ""));
         }
     }
 }

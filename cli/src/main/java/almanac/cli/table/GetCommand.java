@@ -48,8 +48,28 @@ public final class GetCommand extends TableCommand {
     @Nullable
     String column;
 
+    @Option(
+            names = "--upload",
+            paramLabel = "UPLOAD",
+            description = "Show the rows as this upload in review would leave them.")
+    @Nullable
+    String upload;
+
     @Override
     protected Exit run(Table table) {
+        if (upload != null) {
+            if (minVersion != null) {
+                throw new Failure(Exit.USAGE, "give either --upload or --min-version");
+            }
+            List<Optional<Map<String, String>>> rows = table.upload(upload).lookup(keys);
+            return print(
+                    Map.of(
+                            "upload",
+                            upload,
+                            "rows",
+                            rows.stream().map(row -> row.orElse(null)).toList()),
+                    rows);
+        }
         // Each run is a new client, which would otherwise not be sure to see what the last run wrote.
         long version = minVersion != null ? minVersion : table.info().version();
         if (keys.size() > 1) {
@@ -72,6 +92,15 @@ public final class GetCommand extends TableCommand {
     }
 
     private Exit print(CopyReply reply, JsonNode json, List<Optional<Map<String, String>>> rows, String etag) {
+        Exit exit = print(json, rows);
+        if (column == null || reply.stale()) {
+            output.remark("Version " + reply.version() + " from " + reply.copy() + etag
+                    + (reply.stale() ? ". This copy is cut off, and may be behind." : ""));
+        }
+        return exit;
+    }
+
+    private Exit print(Object json, List<Optional<Map<String, String>>> rows) {
         List<Map<String, String>> found =
                 rows.stream().flatMap(Optional::stream).toList();
         output.result(json, () -> column == null ? asTable(found) : values(rows, column));
@@ -79,10 +108,6 @@ public final class GetCommand extends TableCommand {
             if (rows.get(i).isEmpty()) {
                 output.remark("No row has the key '" + Text.inert(keys.get(i)) + "'.");
             }
-        }
-        if (column == null || reply.stale()) {
-            output.remark("Version " + reply.version() + " from " + reply.copy() + etag
-                    + (reply.stale() ? ". This copy is cut off, and may be behind." : ""));
         }
         return found.size() == rows.size() ? Exit.OK : Exit.NOT_FOUND;
     }

@@ -153,6 +153,14 @@ public final class TableCommands {
         BigDecimal maxRemovedPercent;
 
         @Option(
+                names = "--max-changed-percent",
+                paramLabel = "N|none",
+                description =
+                        "Refuse a replace that would add, change and remove more than this share of the rows, unless it is reviewed.")
+        @Nullable
+        String maxChangedPercent;
+
+        @Option(
                 names = "--rules",
                 paramLabel = "JSON",
                 description =
@@ -186,6 +194,8 @@ public final class TableCommands {
             Optional.ofNullable(mergeHours).ifPresent(value -> given.put("merge_hours", value));
             Optional.ofNullable(allowShrink).ifPresent(value -> given.put("allow_shrink", value));
             Optional.ofNullable(maxRemovedPercent).ifPresent(value -> given.put("max_removed_percent", value));
+            Optional.ofNullable(maxChangedPercent)
+                    .ifPresent(value -> given.put("max_changed_percent", value.equals("none") ? null : value));
             Optional.ofNullable(rules).ifPresent(value -> given.put("rules", Trees.plain("--rules", value)));
             Optional.ofNullable(deletionsExpireIn).ifPresent(value -> given.put("deletions_expire_in", value));
             if (given.isEmpty()) {

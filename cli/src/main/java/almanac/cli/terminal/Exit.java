@@ -69,7 +69,8 @@ public enum Exit {
                     "table_exists",
                     "schema_mismatch",
                     "too_few_rows",
-                    "too_many_removed" -> CONFLICT;
+                    "too_many_removed",
+                    "too_many_changed" -> CONFLICT;
             default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
         };
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 /** The API's options of an upload. */
 final class FileOptions {
     private static final Pattern API_SPELLING = Pattern.compile(
-            "(?<= )(base|on_conflict|on_clash|allow_shrink|expect_rows|rename|overwrite_edits|overwrite_merges|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key|match|format"
+            "(?<= )(base|on_conflict|on_clash|allow_shrink|allow_large_change|review|expect_rows|rename|overwrite_edits|overwrite_merges|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key|match|format"
                     + "|columns|skip_lines|comment|escape|quote|trim|report_lines|trailing_comments|range_end|range_prefix|as_edits|delete_column)=");
 
     @Mixin
@@ -81,6 +81,9 @@ final class FileOptions {
     @Nullable
     Boolean allowShrink;
 
+    @Option(names = "--allow-large-change", description = "Accept a file that changes more rows than the table allows.")
+    boolean allowLargeChange;
+
     @Option(names = "--expect-rows", paramLabel = "N", description = "Refuse a file with any other number of rows.")
     @Nullable
     Long expectRows;
@@ -107,6 +110,11 @@ final class FileOptions {
 
     @Option(names = "--dry-run", description = "Commit nothing, and report what would change.")
     boolean dryRun;
+
+    @Option(
+            names = "--review",
+            description = "Stop before the commit, and report what would change. `uploads approve` then commits it.")
+    boolean review;
 
     @Option(names = "--no-create", description = "Refuse if there is no such table.")
     boolean noCreate;
@@ -149,10 +157,12 @@ final class FileOptions {
         put(query, "abandon_history", abandonHistory.isGiven ? "true" : null);
         put(query, "on_clash", onClash);
         put(query, "allow_shrink", allowShrink);
+        put(query, "allow_large_change", allowLargeChange ? "true" : null);
         put(query, "expect_rows", expectRows);
         put(query, "source", source);
         put(query, "if_source", ifSource);
         put(query, "dry_run", dryRun ? "true" : null);
+        put(query, "review", review ? "true" : null);
         put(query, "create", noCreate ? "false" : null);
         put(query, "duplicates", duplicates == null ? null : duplicates.name().toLowerCase(Locale.ROOT));
         put(query, "allow_empty", allowEmpty ? "true" : null);

@@ -29,6 +29,19 @@ final class Summary {
         return String.join("\n", lines);
     }
 
+    static String ofReview(TableName table, UploadResult result) {
+        String upload = table + " " + result.upload();
+        String option = " --upload " + result.upload();
+        return String.join(
+                "\n",
+                Text.outline(result.json()),
+                "In review: nothing is live yet. The table would have " + changes(result) + ".",
+                "  To look at rows: almanac get " + table + " KEY" + option,
+                "  To see them all: almanac export " + table + option,
+                "  To commit it: almanac uploads approve " + upload,
+                "  To reject it: almanac uploads abort " + upload);
+    }
+
     private static String ofSkipped(SkippedLines skipped) {
         boolean severalFiles = skipped.first().stream().anyMatch(at -> at.part() > 1);
         Map<String, StringJoiner> byReason = new LinkedHashMap<>();

@@ -298,6 +298,11 @@ public final class UploadCommand extends TableCommand {
 
     private Exit report(Table table, Bookmark bookmark, UploadResult result, long startNanos) throws IOException {
         long tookNanos = System.nanoTime() - startNanos;
+        if (result.isInReview()) {
+            output.result(result.json(), () -> Summary.ofReview(table.name(), result));
+            bookmark.endUnwritten();
+            return Exit.OK;
+        }
         requireNoSuccessor(table, bookmark, result.version());
         if (bookmark.mayBeNew()) {
             requireCurrent(table, result.version());

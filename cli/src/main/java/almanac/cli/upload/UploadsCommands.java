@@ -1,12 +1,14 @@
 package almanac.cli.upload;
 
 import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.IdempotencyKey;
 import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.JsonTree;
 import almanac.client.Problem;
 import almanac.client.Table;
+import almanac.client.UploadResult;
 import almanac.client.UploadSummary;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,11 +21,12 @@ import picocli.CommandLine.Parameters;
 /** An upload that was opened earlier. */
 @Command(
         name = "uploads",
-        description = "List a table's uploads, look into one, or abort it.",
+        description = "List a table's uploads, look into one, or approve or abort it.",
         subcommands = {
             UploadsCommands.ListUploads.class,
             UploadsCommands.Show.class,
             UploadsCommands.Edits.class,
+            UploadsCommands.Approve.class,
             UploadsCommands.Abort.class
         },
         footer = "  almanac uploads edits acme/prices UPLOAD")
@@ -87,7 +90,24 @@ public final class UploadsCommands {
         }
     }
 
-    @Command(name = "abort", description = "Abort an upload that has not been committed.")
+    @Command(name = "approve", description = "Commit an upload that is in review.")
+    static final class Approve extends OneUpload {
+        @Mixin
+        IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+        @Override
+        protected Exit run(Table table) {
+            long startNanos = System.nanoTime();
+            UploadResult result = table.upload(id).approve(idempotencyKey.options());
+            output.result(result.json(), () -> Summary.of(table.name(), result, System.nanoTime() - startNanos));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "abort",
+            aliases = "reject",
+            description = "Abort an upload that has not been committed, or reject one in review.")
     static final class Abort extends OneUpload {
         @Override
         protected Exit run(Table table) {

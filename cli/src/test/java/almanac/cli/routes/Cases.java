@@ -44,6 +44,7 @@ final class Cases {
         lookups();
         files();
         uploads();
+        reviews();
         history();
         tables();
         access();
@@ -358,6 +359,34 @@ final class Cases {
                 (tenant, id) -> tenant.request(id).with("Idempotency-Key", text(0, Limits.IDEMPOTENCY_KEY_CHARS)));
     }
 
+    private static void reviews() {
+        add(
+                "lookUpInUpload",
+                "one key",
+                SERVED,
+                (tenant, id) -> inReview(tenant.narrow(), id, SMALL_FILE).json(Map.of("keys", List.of("a"))));
+        add(
+                "lookUpInUpload",
+                "many keys of the largest rows, with edits",
+                SERVED_IF_IT_FITS,
+                (tenant, id) -> inReview(edited(tenant), id, WIDE_FILE).json(Map.of("keys", hits(100))));
+        String others = "exportUpload describeUploadExport approveUpload";
+        add(others, "a small file", SERVED, (tenant, id) -> inReview(tenant.narrow(), id, SMALL_FILE));
+        add(others, "the largest rows, with edits", SERVED, (tenant, id) -> inReview(edited(tenant), id, WIDE_FILE));
+    }
+
+    private static Request inReview(Tenant tenant, String id, String csv) {
+        Request replace = tenant.request("replace").with("review", true).text(csv);
+        return tenant.request(id)
+                .with("upload", tenant.cluster().ok(replace).required("upload").asString());
+    }
+
+    private static Tenant edited(Tenant tenant) {
+        Tenant edited = tenant.loaded(WIDE_ROW);
+        tenant.cluster().ok(batch(edited, 10, at -> edit("put", key(at), row(100 + at, ROW_BYTES))));
+        return edited;
+    }
+
     private static void history() {
         add(
                 "lookUpInHistory",
@@ -370,8 +399,7 @@ final class Cases {
                 SERVED_IF_IT_FITS,
                 (tenant, id) -> tenant.request(id).json(Map.of("version", 1, "keys", hits(100))));
         add("listUploadEdits undoUpload", "with edits of the largest rows", SERVED, (tenant, id) -> {
-            Tenant edited = tenant.loaded(WIDE_ROW);
-            tenant.cluster().ok(batch(edited, 10, at -> edit("put", key(at), row(100 + at, ROW_BYTES))));
+            Tenant edited = edited(tenant);
             return edited.request(id).with("upload", edited.replace(Largest.csv(10, ROW_BYTES)));
         });
         add(

@@ -201,7 +201,9 @@ public final class HeadStart implements AutoCloseable {
     }
 
     public Rebased nothing(Table table) {
-        boolean reportMayStop = upload.plan().replacesFile() && node.settings().pastUploads() > 0;
+        boolean reportMayStop = upload.plan().replacesFile()
+                && !upload.awaitsApproval()
+                && node.settings().pastUploads() > 0;
         return Rebased.nothing(upload.after(table).terms(node.clock().read()), reportMayStop);
     }
 }

@@ -4,6 +4,7 @@ import almanac.engine.catalog.Sharding;
 import almanac.engine.cluster.Call;
 import almanac.engine.copy.LateRoutes;
 import almanac.engine.copy.StagedFiles.Index;
+import almanac.engine.copy.StagedFiles.Keep;
 import almanac.engine.copy.StagedFiles.Stage;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -194,6 +196,30 @@ public final class Staging {
             }
         }
         dispatch();
+    }
+
+    /** Has the copies hold a file of an upload in review for some minutes more, and fetch it again if they must. It doesn't wait. */
+    public void keep(FileLayer file, long tableSeed) {
+        List<FileRef> keyed = file.layers().stream()
+                .flatMap(layer -> layer.files().files().stream())
+                .filter(each -> each.address() instanceof Address.Stored)
+                .toList();
+        if (keyed.isEmpty() && !file.hasRowFiles()) {
+            return;
+        }
+        List<String> holders = file.hasRowFiles()
+                ? node.holders().onAllSides(table, file.shards()).holders()
+                : node.holders().all(table);
+        Function<String, Call<Boolean>> keep = holder -> {
+            StripeSet stripes = node.holders().stripesOf(table, holder, file.shards());
+            return new Keep(new Index(table, guard, tableSeed, file.rowSet(), stripes), keyed);
+        };
+        for (String holder : holders) {
+            if (node.members().sides().isOnOwnSide(holder)) {
+                var _ = send(holder, keep.apply(holder), false);
+            }
+        }
+        remote.send(holders, keep);
     }
 
     /** Waits for the copies that are making progress, up to a deadline that holds whatever they do. */

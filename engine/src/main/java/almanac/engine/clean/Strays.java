@@ -216,7 +216,7 @@ final class Strays {
 
     private boolean isIdle(Versioned<UploadHead> record) {
         long idleBefore = Horizon.of(node.catalog()).idleUploads().expiredBefore();
-        return record.get().progress().state() == Upload.State.OPEN
+        return record.get().progress().awaitsClient()
                 && record.generation() < idleBefore
                 && Part.sizes(node.catalog(), record.get().id()).values().stream()
                         .allMatch(part -> part.generation() < idleBefore);

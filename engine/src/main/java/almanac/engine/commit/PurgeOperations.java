@@ -21,6 +21,7 @@ import almanac.format.snapshot.ColumnHistory;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,11 +37,11 @@ public final class PurgeOperations {
         this.draft = draft;
     }
 
-    /** An open upload may rest on the previous file, or hold its rows. A merge that does is built again. */
+    /** An open upload may rest on the previous file, or hold its rows. A merge that does is built again. Those in review come last, since a purge ends them. */
     public static Optional<Upload> holdingUp(Catalog catalog, TableName name) {
         return Upload.of(catalog, name)
                 .filter(upload -> !upload.outlastsPurges())
-                .findAny();
+                .min(Comparator.comparing(upload -> upload.progress().state() == Upload.State.IN_REVIEW));
     }
 
     public static void requireNoUpload(Catalog catalog, TableName name) {

@@ -37,6 +37,7 @@ final class Salvage {
             UploadOptions options = upload.options();
             return Boolean.TRUE.equals(options.overwriteEdits())
                     && upload.plan().replacesFile()
+                    && !upload.awaitsApproval()
                     && options.create()
                     && options.base() == null;
         }
@@ -92,6 +93,7 @@ final class Salvage {
     private static boolean makesAnew(Upload upload) {
         return !(upload.plan() instanceof UploadPlan.Restore)
                 && upload.plan().commits()
+                && !upload.awaitsApproval()
                 && upload.options().create();
     }
 

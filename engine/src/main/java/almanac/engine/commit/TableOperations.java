@@ -69,6 +69,7 @@ final class TableOperations {
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
             case Operation.CommitEdits commit -> uploads.commit(commit);
+            case Operation.HoldUpload hold -> uploads.hold(hold);
             case Operation.CloseUpload close -> uploads.close(close);
             case Operation.Compact compact -> compact(compact);
             case Operation.Fold fold -> fold(fold);

@@ -26,6 +26,7 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.CatchUp;
+import almanac.engine.rebase.LeftOut;
 import almanac.engine.rebase.Prepared;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Rebaser;
@@ -153,6 +154,29 @@ final class UploadOperations {
         return end(close.upload(), List.of(close.guard()), close::end);
     }
 
+    /** One swap binds the key and makes the upload resumable, so a retry either finds it in review or begins anew. */
+    Outcome hold(Operation.HoldUpload hold) {
+        Upload upload = hold.upload();
+        Key key = draft.keyOf(upload.request());
+        draft.readOutcomes(List.of(key));
+        Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
+        if (bound != null && bound.isFinal()) {
+            // A twin got there first, or this very write did.
+            return end(upload, List.of(hold.guard()), upload::aborted);
+        }
+        if (!draft.guard(List.of(hold.guard()))) {
+            return new Outcome.Fenced();
+        }
+        Versioned<Upload> record = new Versioned<>(
+                Upload.FAMILY, Ids.text(upload.id()), hold.guard().generation(), upload);
+        draft.transaction().replace(record, upload.at(upload.progress().inReview(hold.summary())));
+        Outcome.Ended ofKey = upload.outcomeOfKey(hold.reply());
+        if (ofKey != null) {
+            draft.remember(key, new Remembered(upload.request(), ofKey));
+        }
+        return hold.reply();
+    }
+
     /** Null if the builder has more to do: to build the file again, to meet merges or many edits, or to refuse the upload. */
     private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
         Prepared work;
@@ -161,6 +185,7 @@ final class UploadOperations {
             if (!file.suits(upload, table)
                     || table.base().replacedAt() > upload.base()
                     || table.standing().meetsFiles()
+                    || upload.checks().guardsChanges(table, LeftOut.NONE)
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
             }
@@ -367,6 +392,10 @@ final class UploadOperations {
         upload.tokens().forEach(draft::authorize);
         if (EditRights.bind(node.catalog(), upload)) {
             EditRights.checkOptions(upload.options(), upload.plan(), table, placement.settings(), node.settings());
+        }
+        String approver = upload.progress().approvedBy();
+        if (approver != null && EditRights.binds(node.catalog(), approver)) {
+            EditRights.checkApproval(placement.settings());
         }
     }
 

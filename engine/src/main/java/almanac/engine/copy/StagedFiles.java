@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -63,6 +64,18 @@ public final class StagedFiles {
         }
     }
 
+    /**
+     * Asks for all the files of an upload in review, whose row set may be empty. They give way at once to any other upload that
+     * needs the table's turn or the room.
+     */
+    @JsonTypeName("keep-staged")
+    public record Keep(Index rows, List<FileRef> keyed) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
     /** What is held until one record in the pointer service is gone. */
     private static final class Held {
         final TableName table;
@@ -72,6 +85,9 @@ public final class StagedFiles {
         final List<Index> sets = new ArrayList<>();
         /** Whether it didn't all fit on the disk. None of it is kept then. */
         boolean outgrewDisk;
+
+        /** See {@link Keep}. */
+        boolean givesWay;
 
         int callsInHand;
         long activeMillis;
@@ -101,8 +117,9 @@ public final class StagedFiles {
     }
 
     void start(Calls calls) {
-        calls.answer(Stage.class, this::stage);
-        calls.answer(Index.class, this::index);
+        calls.answer(Stage.class, stage -> beforeReviews(stage.guard(), () -> stage(stage)));
+        calls.answer(Index.class, index -> beforeReviews(index.guard(), () -> index(index)));
+        calls.answer(Keep.class, this::keep);
     }
 
     /** Lets go of what has been committed or given up, unless that table's copy may be about to use it. */
@@ -127,6 +144,50 @@ public final class StagedFiles {
         drop(held -> held.sets.stream().anyMatch(index -> index.set().equals(set)));
     }
 
+    /** If there is no room for an upload's files, those of uploads in review go, and it tries once more. */
+    private boolean beforeReviews(PointerStore.Condition guard, BooleanSupplier fetch) {
+        Held own = byGuard.get(guard.key());
+        if (own != null) {
+            own.givesWay = false;
+        }
+        try {
+            return fetch.getAsBoolean();
+        } catch (RuntimeException e) {
+            if (!MappedFiles.isFull(e) || byGuard.values().stream().noneMatch(held -> held.givesWay)) {
+                throw e;
+            }
+            drop(held -> held.givesWay || (held.outgrewDisk && held.guard.key().equals(guard.key())));
+            return fetch.getAsBoolean();
+        }
+    }
+
+    private boolean keep(Keep keep) {
+        Index index = keep.rows();
+        boolean hasRows = !index.set().isEmpty();
+        if (hasRows
+                && !sets.isOpen(index.set(), index.stripes())
+                && byGuard.values().stream().anyMatch(rivalOf(index.table(), index.guard()))) {
+            return false;
+        }
+        Held held = heldFor(index.table(), index.guard());
+        held.givesWay = true;
+        held.activeMillis = scheduler.monotonicMillis();
+        if (held.callsInHand > 0) {
+            return false;
+        }
+        if (hasRows
+                && held.sets.stream()
+                        .noneMatch(own ->
+                                own.set().equals(index.set()) && own.stripes().equals(index.stripes()))) {
+            // Any others are of an earlier build of its file, or of shards that have moved.
+            release(held);
+            acquire(held, index);
+        }
+        return keep.keyed().stream()
+                .allMatch(file -> held.equals(byGuard.get(index.guard().key()))
+                        && acquire(held, file, routes.staged(index.table(), file, MappedFiles.Route.STORE)));
+    }
+
     private boolean stage(Stage stage) {
         FileRef file = stage.file();
         if (file.isRowFile() && !takesTurn(stage.table(), stage.guard(), YIELD_MILLIS)) {
@@ -138,11 +199,7 @@ public final class StagedFiles {
         }
         MappedFiles.Route route = routes.staged(stage.table(), file, stage.route());
         if (!file.isRowFile()) {
-            CompletableFuture<KeyedFile> opening = files.acquire(file, route);
-            if (!held.keyed.add(file)) {
-                files.release(file);
-            }
-            return await(held, opening);
+            return acquire(held, file, route);
         }
         CompletableFuture<?> opening = sets.acquireFile(file, stage.stripes(), new KeyHash(stage.seed()), route);
         StripeSet before = held.rowFiles.put(file, stage.stripes());
@@ -152,12 +209,24 @@ public final class StagedFiles {
         return await(held, opening);
     }
 
+    private boolean acquire(Held held, FileRef keyed, MappedFiles.Route route) {
+        CompletableFuture<KeyedFile> opening = files.acquire(keyed, route);
+        if (!held.keyed.add(keyed)) {
+            files.release(keyed);
+        }
+        return await(held, opening);
+    }
+
     /** The upload that is ready to commit goes before one that is still arriving. */
     private boolean index(Index index) {
         if (!sets.isOpen(index.set(), index.stripes()) && !takesTurn(index.table(), index.guard(), 0)) {
             return false;
         }
-        Held held = heldFor(index.table(), index.guard());
+        acquire(heldFor(index.table(), index.guard()), index);
+        return true;
+    }
+
+    private void acquire(Held held, Index index) {
         if (held.outgrewDisk) {
             // Room may have come free since, or this node's part may have turned out smaller.
             await(
@@ -165,6 +234,9 @@ public final class StagedFiles {
                     files.requireRoomFor(
                             List.of(), index.stripes().partOf(index.set().copyBytes())));
             held.outgrewDisk = false;
+            if (!held.equals(byGuard.get(held.guard.key()))) {
+                return;
+            }
         }
         held.sets.add(index);
         await(
@@ -176,18 +248,22 @@ public final class StagedFiles {
                         index.stripes().isAll() ? routes.partners(index.table()) : OpenRowSets.Partners.NONE,
                         () -> routes.plan(index.table(), index.set().files())));
         dropRowFiles(held);
-        return true;
     }
 
     private boolean takesTurn(TableName table, PointerStore.Condition guard, long quietMillis) {
-        Predicate<Held> isRival = held -> held.table.equals(table)
-                && !held.guard.key().equals(guard.key())
-                && !(held.rowFiles.isEmpty() && held.sets.isEmpty())
-                && catalog.has(held.guard.key());
+        Predicate<Held> isRival = rivalOf(table, guard);
+        drop(isRival.and(held -> held.givesWay));
         drop(isRival.and(held -> held.sets.isEmpty()
                 ? quietMillis == 0 || isQuietFor(held, quietMillis)
                 : isQuietFor(held, YIELD_MILLIS)));
         return byGuard.values().stream().noneMatch(isRival);
+    }
+
+    private Predicate<Held> rivalOf(TableName table, PointerStore.Condition guard) {
+        return held -> held.table.equals(table)
+                && !held.guard.key().equals(guard.key())
+                && !(held.rowFiles.isEmpty() && held.sets.isEmpty())
+                && catalog.has(held.guard.key());
     }
 
     private Held heldFor(TableName table, PointerStore.Condition guard) {

@@ -35,6 +35,9 @@ public enum ErrorCode {
     SCHEMA_MISMATCH(409, "The file has other columns than the table. See `allow_schema_change`."),
     TOO_FEW_ROWS(409, "The file has shrunk by half or looks cut. See `allow_shrink`."),
     TOO_MANY_REMOVED(409, "The file takes out more keys than `max_removed_percent` allows. See `allow_shrink`."),
+    TOO_MANY_CHANGED(
+            409,
+            "The file changes more rows than `max_changed_percent` allows. Review it, or see `allow_large_change`."),
     UPLOAD_CLOSED(409, "The upload has ended, or its commit has begun."),
     UPGRADE_UNFINISHED(409, "The request needs a level that the cluster has yet to be raised to."),
     VERSION_EXPIRED(410, "The version has left the history, or a recovery lost it."),

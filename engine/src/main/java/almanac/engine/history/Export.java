@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes a table a slice at a time. It reads ahead only while its reader keeps up, and there is room. */
-final class Export {
+public final class Export {
     private static final int MOST_SLICES = 5;
     /** A reader that takes this long over a slice gains nothing from more being ready. */
     private static final long SLOW_MILLIS = 200;
@@ -28,7 +28,7 @@ final class Export {
     private final long sliceCost;
 
     /** Charges for the first slice. */
-    Export(Node node, Table table, Charge charge) {
+    public Export(Node node, Table table, Charge charge) {
         this.node = node;
         this.table = table;
         this.charge = charge;
@@ -36,7 +36,7 @@ final class Export {
         charge.awaitInTurn(sliceCost);
     }
 
-    void write(TableScan scan, Claims.Held pin, Reads.Output output) {
+    public void write(TableScan scan, Claims.Held pin, Reads.Output output) {
         output.begin(table.version(), table.schema());
         Deque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
         int depth = 1;

@@ -10,7 +10,9 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Portions;
 import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
 import almanac.format.cells.KeyKind;
+import almanac.format.cells.Schema;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Value;
 import almanac.format.snapshot.Table;
@@ -23,13 +25,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some keys' rows from the store, at any version that the history has. */
-final class KeyedRows {
+public final class KeyedRows {
     private final Node node;
     private final TableName name;
     private final Table table;
     private final Charge charge;
 
-    KeyedRows(Node node, TableName name, Table table, Charge charge) {
+    public KeyedRows(Node node, TableName name, Table table, Charge charge) {
         this.node = node;
         this.name = name;
         this.table = table;
@@ -37,8 +39,10 @@ final class KeyedRows {
     }
 
     /** In the order of the keys, with null for one that finds no row. */
-    List<@Nullable Map<String, String>> of(List<String> texts) {
-        List<List<Key>> keys = texts.stream().map(this::candidates).toList();
+    public List<@Nullable Map<String, String>> of(List<String> texts) {
+        List<List<Key>> keys = texts.stream()
+                .map(text -> candidates(table.schema(), table.hash(), text))
+                .toList();
         Map<Key, byte[]> found = new HashMap<>();
         Portions portions = new Portions(node.layers(), charge);
         for (List<Key> left = keys.stream().flatMap(List::stream).distinct().toList(); !left.isEmpty(); ) {
@@ -66,11 +70,11 @@ final class KeyedRows {
     }
 
     /** The stored keys whose rows a key would find, the best first. */
-    private List<Key> candidates(String text) {
-        Stream<byte[]> stored = table.schema().match() == KeyKind.Match.CIDR
+    public static List<Key> candidates(Schema schema, KeyHash hash, String text) {
+        Stream<byte[]> stored = schema.match() == KeyKind.Match.CIDR
                 ? RangeLookup.candidates(text).stream()
-                : Stream.ofNullable(table.schema().storedKey(text));
-        return stored.map(bytes -> Key.of(table.hash(), bytes)).toList();
+                : Stream.ofNullable(schema.storedKey(text));
+        return stored.map(bytes -> Key.of(hash, bytes)).toList();
     }
 
     private Map<Key, byte[]> cellsOf(LayerReader reader, List<Key> keys) {

@@ -7,9 +7,11 @@ import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Tasks;
+import almanac.format.bytes.Encoder;
 import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.KeyBatch;
+import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.RunBuffer;
 import almanac.format.keyed.Slice;
@@ -54,6 +56,16 @@ public final class Traces {
                 .sorted()
                 .distinct()
                 .toList());
+    }
+
+    /** An inline run in which {@link #keysAfter} finds these keys, which are in order. It has nothing else. */
+    public static Run naming(List<Key> keys) {
+        Value firstVersion = new Value(
+                Layer.Kind.INSERTS,
+                new Encoder().number(Encoder.numberBytes(1)).number(1).toBytes());
+        RunBuffer run = new RunBuffer();
+        keys.forEach(key -> run.add(key, firstVersion));
+        return run.toRun();
     }
 
     /** The trace of each of some keys of a slice, which are in order. */

@@ -23,6 +23,7 @@ import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Purged;
 import almanac.engine.protocol.Remembered;
+import almanac.engine.protocol.Upload;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.Nearby;
@@ -88,6 +89,12 @@ public final class Purges {
             Outcome outcome = keyed.earlier(name, request);
             if (outcome == null) {
                 new DeadAttempts(node, log).abort(name);
+                // A purge that is refused must end none.
+                if (Upload.of(node.catalog(), name)
+                        .allMatch(
+                                open -> open.outlastsPurges() || open.progress().state() == Upload.State.IN_REVIEW)) {
+                    log.abortReviews(name);
+                }
             }
             if (outcome == null
                     && PurgeOperations.holdingUp(node.catalog(), name).isPresent()) {

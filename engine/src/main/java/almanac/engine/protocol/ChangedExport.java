@@ -138,7 +138,8 @@ public record ChangedExport(
                 0,
                 null,
                 null,
-                MergedRows.NONE);
+                MergedRows.NONE,
+                /* inReview= */ false);
         Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
         return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
     }

@@ -3,11 +3,13 @@ package almanac.engine.protocol;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Placement;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Settings;
+import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.rebase.Replacement;
 import almanac.engine.tenant.Grant;
@@ -31,8 +33,17 @@ public final class EditRights {
         return token != null && token.grant().access() == Grant.Access.EDIT;
     }
 
-    /** For a part, a commit or an abort. */
-    public static void checkTakingPart(Node node, Upload upload) {
+    /** For any later request about an upload. Its refusal neither ends that nor binds a key. The mirror must have passed a barrier since the request came. */
+    public static void admit(Node node, String credential, TableName table, long id) {
+        if (binds(node.catalog(), credential)) {
+            Upload upload = node.catalog().get(Upload.FAMILY, Ids.text(id));
+            if (upload != null && upload.table().equals(table)) {
+                checkTakingPart(node, upload);
+            }
+        }
+    }
+
+    private static void checkTakingPart(Node node, Upload upload) {
         if (upload.kind() == Upload.Kind.RESTORE || upload.kind() == Upload.Kind.COLUMNS) {
             throw lacking("take part in a restore or a change of columns");
         }
@@ -66,6 +77,17 @@ public final class EditRights {
                 && (!settings.policy().or(cluster.policy()).allowsShrink()
                         || settings.policy().effectiveMaxRemovedPercent() < EditPolicy.ANY_PERCENT)) {
             throw lacking("pass allow_shrink beyond the table's settings");
+        }
+        if (Boolean.TRUE.equals(options.ruleOptions().allowLargeChange())
+                && settings.policy().changeLimit() != null) {
+            throw lacking("pass allow_large_change beyond the table's settings");
+        }
+    }
+
+    /** An approval passes {@code max_changed_percent}. */
+    public static void checkApproval(Placement settings) {
+        if (settings.policy().changeLimit() != null) {
+            throw lacking("approve an upload to a table that has max_changed_percent");
         }
     }
 

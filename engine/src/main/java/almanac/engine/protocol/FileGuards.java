@@ -1,6 +1,7 @@
 package almanac.engine.protocol;
 
 import almanac.engine.core.ErrorCode;
+import almanac.format.snapshot.FileChanges;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +37,42 @@ final class FileGuards {
         }
     }
 
-    static long mostRemoved(long previousRows, double percent) {
+    /** So many rows are within a share of the previous file's. */
+    static long most(long previousRows, double percent) {
         return BigDecimal.valueOf(percent)
                 .multiply(BigDecimal.valueOf(previousRows))
                 .movePointLeft(2)
+                .min(BigDecimal.valueOf(Long.MAX_VALUE / 4))
                 .longValue();
     }
 
     static void checkRemoved(long removed, long previousRows, double mostPercent) {
         BigDecimal most = BigDecimal.valueOf(mostPercent).stripTrailingZeros();
-        if (removed > mostRemoved(previousRows, mostPercent)) {
+        if (removed > most(previousRows, mostPercent)) {
             throw ErrorCode.TOO_MANY_REMOVED
                     .because(
                             "The file would take out " + removed + " of the previous one's " + previousRows
                                     + " keys, and the table allows " + most.toPlainString()
                                     + "%. Check that its keys are spelled as before. If they are meant to go, send it with allow_shrink=true.")
                     .with("removed", removed)
+                    .with("previous_rows", previousRows);
+        }
+    }
+
+    static void checkChanged(FileChanges changes, long previousRows, double mostPercent) {
+        if (changes.total() > most(previousRows, mostPercent)) {
+            throw ErrorCode.TOO_MANY_CHANGED
+                    .because(
+                            "The file would add " + changes.added() + " rows, change " + changes.changed()
+                                    + " and remove " + changes.removed()
+                                    + ". The previous one had " + previousRows + ", and the table allows "
+                                    + BigDecimal.valueOf(mostPercent)
+                                            .stripTrailingZeros()
+                                            .toPlainString()
+                                    + "% of that. Send it with review=true to look at it first, or with allow_large_change=true.")
+                    .with("added", changes.added())
+                    .with("changed", changes.changed())
+                    .with("removed", changes.removed())
                     .with("previous_rows", previousRows);
         }
     }

@@ -115,6 +115,11 @@ public sealed interface Operation {
             ChangedExport export,
             @Nullable String digest) implements Operation {}
 
+    /** Puts an upload into review, where it would have been committed. Its key is bound to {@code reply}. */
+    @JsonTypeName("hold-upload")
+    record HoldUpload(Upload upload, PointerStore.Condition guard, FileRef summary, Outcome.Ended reply)
+            implements Operation {}
+
     /** Ends an upload without committing it. */
     @JsonTypeName("close-upload")
     record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}

@@ -3,8 +3,12 @@ package almanac.engine.protocol;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.rebase.Relisting;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
@@ -96,7 +100,7 @@ public sealed interface Outcome {
     }
 
     /**
-     * An upload's end.
+     * An upload's end, or its coming into review.
      *
      * @param digest of the file, if it came in one request and was read to its end, or if the client that cut it stated one
      * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
@@ -165,7 +169,25 @@ public sealed interface Outcome {
             return new Ended(upload, state, base, result, problem, digest, null, List.of(), null, read, List.of());
         }
 
-        Ended withoutRows() {
+        public FileRef toFile() {
+            return FileRef.seal(new Encoder().bytes(Cbor.encode(this)));
+        }
+
+        public static Ended ofFile(byte[] file) {
+            return (Ended) Cbor.decode(new Decoder(file).bytes(), 0, Outcome.class);
+        }
+
+        /** For a retry. Said again as it was, a full disk or a failure would tell the client to keep retrying. */
+        public Ended lastWord() {
+            if (problem != null && !problem.code().isRefusal()) {
+                throw ErrorCode.UPLOAD_CLOSED.because(
+                        "The upload has ended and wrote nothing, so start a new one. The cause was: "
+                                + problem.message());
+            }
+            return this;
+        }
+
+        public Ended withoutRows() {
             return new Ended(
                     upload,
                     state,

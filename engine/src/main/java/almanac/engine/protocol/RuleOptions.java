@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param source a tag that the table takes on with the commit
  * @param ifSource the tag that the table must have then, or empty for none
  * @param overwriteMerges whether the merges up to the base end where the file contradicts them
+ * @param review whether the replace waits for an approval where it would commit
+ * @param allowLargeChange whether it passes the table's {@code max_changed_percent}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RuleOptions(
@@ -35,7 +37,9 @@ public record RuleOptions(
         @Nullable String deleteColumn,
         @Nullable String source,
         @Nullable String ifSource,
-        @Nullable Boolean overwriteMerges) {
+        @Nullable Boolean overwriteMerges,
+        @Nullable Boolean review,
+        @Nullable Boolean allowLargeChange) {
     public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null, null, null);
 
     private static final int SOURCE_BYTES = 1024;
@@ -58,6 +62,10 @@ public record RuleOptions(
         if (Boolean.TRUE.equals(overwriteMerges) && mode != null) {
             throw ErrorCode.INVALID_REQUEST.because("Only a replace can overwrite merges. Leave overwrite_merges out.");
         }
+        if (Boolean.TRUE.equals(review) && mode != null) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "Only a replace can be reviewed. Leave review out, or try the file with dry_run=true.");
+        }
         if ((source != null || ifSource != null) && mode == Mode.EDITS) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A file that is saved as edits has no source. Leave source and if_source out.");
@@ -77,11 +85,37 @@ public record RuleOptions(
             @Nullable List<String> renames,
             @Nullable Mode mode,
             @Nullable String deleteColumn) {
-        this(onClash, allowShrink, expectRows, renames, mode, deleteColumn, null, null, null);
+        this(onClash, allowShrink, expectRows, renames, mode, deleteColumn, null, null, null, null, null);
     }
 
     public RuleOptions overwritingMerges() {
-        return new RuleOptions(onClash, allowShrink, expectRows, renames, mode, deleteColumn, source, ifSource, true);
+        return new RuleOptions(
+                onClash,
+                allowShrink,
+                expectRows,
+                renames,
+                mode,
+                deleteColumn,
+                source,
+                ifSource,
+                true,
+                review,
+                allowLargeChange);
+    }
+
+    public RuleOptions reviewed() {
+        return new RuleOptions(
+                onClash,
+                allowShrink,
+                expectRows,
+                renames,
+                mode,
+                deleteColumn,
+                source,
+                ifSource,
+                overwriteMerges,
+                true,
+                allowLargeChange);
     }
 
     /** The field of a refusal that says that the renames don't fit the table's columns. */
@@ -95,7 +129,8 @@ public record RuleOptions(
                 Boolean.TRUE.equals(allowShrink) ? EditPolicy.ANY_PERCENT : null,
                 null,
                 null,
-                null);
+                null,
+                Boolean.TRUE.equals(allowLargeChange) || Boolean.TRUE.equals(review) ? EditPolicy.ANY_CHANGE : null);
     }
 
     /** Throws unless each names a column of the table, and all the names differ afterwards. */

@@ -1,5 +1,6 @@
 package almanac.engine.protocol;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.catalog.Catalog;
@@ -18,6 +19,7 @@ import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
 import almanac.engine.port.RowParser;
 import almanac.engine.rebase.MergeTerms;
+import almanac.format.keyed.FileRef;
 import almanac.format.rule.Terms;
 import almanac.format.snapshot.Commit;
 import almanac.format.snapshot.Table;
@@ -77,6 +79,8 @@ public record Upload(
         OPEN,
         BUILDING,
         STAGING,
+        /** It waits for an approval, which makes it {@code BUILDING} again. */
+        IN_REVIEW,
         COMMITTED,
         REFUSED,
         ABORTED
@@ -90,6 +94,7 @@ public record Upload(
      *
      * @param attempts an id for each process that has taken it on, and another after each failure of its own
      * @param committedBy the credential of the token that committed the parts. Null before that, and in an earlier release's record
+     * @param review null unless it has come into review
      */
     public record Progress(
             State state,
@@ -97,30 +102,64 @@ public record Upload(
             int epoch,
             int parts,
             List<Long> attempts,
-            @Nullable String committedBy) {
+            @Nullable String committedBy,
 
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Review review) {
         /** A record of release 0.1.0 has no attempts. */
         public Progress {
             attempts = Objects.requireNonNullElse(attempts, List.of());
         }
 
         public static Progress open(String builder) {
-            return new Progress(State.OPEN, builder, 0, 0, List.of(), null);
+            return new Progress(State.OPEN, builder, 0, 0, List.of(), null, null);
         }
 
         /** Never stored: the upload is open until the swap that ends it. */
         public static Progress repeating(String builder, String committedBy) {
-            return new Progress(State.OPEN, builder, 0, 0, List.of(), committedBy);
+            return new Progress(State.OPEN, builder, 0, 0, List.of(), committedBy, null);
         }
 
         public static Progress frozen(String builder, int parts, String committedBy) {
-            return new Progress(State.BUILDING, builder, 0, parts, List.of(), committedBy);
+            return new Progress(State.BUILDING, builder, 0, parts, List.of(), committedBy, null);
         }
 
         public Progress passedTo(String next, List<Long> attemptsNow) {
-            return new Progress(state, next, epoch + 1, parts, attemptsNow, committedBy);
+            return new Progress(state, next, epoch + 1, parts, attemptsNow, committedBy, review);
+        }
+
+        /** A file that came in one request has been saved as a single part. */
+        public Progress inReview(FileRef summary) {
+            return new Progress(
+                    State.IN_REVIEW,
+                    builder,
+                    epoch,
+                    Math.max(1, parts),
+                    List.of(),
+                    committedBy,
+                    new Review(summary, null));
+        }
+
+        public Progress approved(String next, String credential) {
+            Review approved = new Review(requireNonNull(review).summary(), credential);
+            return new Progress(State.BUILDING, next, epoch, parts, attempts, committedBy, approved);
+        }
+
+        public @Nullable String approvedBy() {
+            return review == null ? null : review.approvedBy();
+        }
+
+        /** Whether its next step is a client's, so that it ends if none comes. */
+        public boolean awaitsClient() {
+            return state == State.OPEN || state == State.IN_REVIEW;
         }
     }
+
+    /**
+     * @param summary the upload's {@linkplain Outcome.Ended#toFile reply} as it came into review. That quotes rows, so it is no part of the record
+     * @param approvedBy the credential of the token that approved it
+     */
+    public record Review(FileRef summary, @Nullable String approvedBy) {}
 
     /** Whether the mirror has the upload's record. */
     public static boolean isRecorded(Catalog catalog, long id) {
@@ -148,6 +187,7 @@ public record Upload(
                             SCHEMA_MISMATCH,
                             TOO_FEW_ROWS,
                             TOO_MANY_REMOVED,
+                            TOO_MANY_CHANGED,
                             SOURCE_CHANGED,
                             TOO_LARGE,
                             TABLE_NOT_FOUND,
@@ -183,15 +223,26 @@ public record Upload(
                 || problem.code() == ErrorCode.CONFLICT;
     }
 
-    /** The credentials of the tokens that opened and committed it. It is refused if one of them is revoked. */
+    /** The credentials of the tokens that opened, committed and approved it. It is refused if one of them is revoked. */
     public List<String> tokens() {
-        return Stream.of(request.credential(), progress.committedBy())
+        return Stream.of(request.credential(), progress.committedBy(), progress.approvedBy())
                 .filter(Objects::nonNull)
                 .toList();
     }
 
+    /** Whether it goes on without the request that opened it, and without that one's builder. */
     public boolean resumable() {
-        return kind == Kind.IN_PARTS;
+        return kind == Kind.IN_PARTS || progress.review() != null;
+    }
+
+    /** Whether it is, or may become, {@link #resumable}. Its file must then be saved as {@link Part}s. */
+    public boolean savesParts() {
+        return kind == Kind.IN_PARTS || options.reviews();
+    }
+
+    /** Whether it comes into review where it would commit. */
+    public boolean awaitsApproval() {
+        return options.reviews() && progress.approvedBy() == null;
     }
 
     public UploadPlan plan() {
@@ -216,14 +267,14 @@ public record Upload(
         return new UploadColumns(this);
     }
 
-    /** Whether this upload's end is the outcome of its request. */
+    /** Whether this upload's end is the outcome of its request. Once it is in review, that outcome only names it. */
     public boolean bindsKey() {
-        return standsForItsFile() && plan().commits();
+        return standsForItsFile() && plan().commits() && progress.review() == null;
     }
 
     /** Whether its request is for the whole of the work, and not just for an opening. A retry is then a new upload with the same base. */
     public boolean standsForItsFile() {
-        return !resumable() || whole != null;
+        return kind != Kind.IN_PARTS || whole != null;
     }
 
     /**
@@ -239,7 +290,7 @@ public record Upload(
 
     /** How its parts are read, or its file. */
     public RowParser.Dialect dialect(Encoding sent) {
-        return !resumable()
+        return kind != Kind.IN_PARTS
                 ? options.dialectOfFile(sent)
                 : whole == null
                         ? options.dialectOfPart(sent)

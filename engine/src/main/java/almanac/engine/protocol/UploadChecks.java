@@ -71,19 +71,24 @@ public final class UploadChecks {
             requireTable(current);
         }
         requireSource(current);
-        requireNoRival(current);
-        if (options.refuses() && current.version() > base) {
-            throw conflict(
-                    current,
-                    "The table was changed after the base " + base
-                            + ". Start again from the current version, or keep those changes with on_conflict=rebase.");
-        }
+        requireNoConflict(current);
         if (base < current.snapshot().purgedThrough() && !upload.outlastsPurges()) {
             throw expired();
         }
         if (takesLaterMerges(current)
                 && (upload.origin() == null || base < current.lineage().trail().forgottenThrough())) {
             throw expired();
+        }
+    }
+
+    /** No later commit takes this refusal back. */
+    public void requireNoConflict(Table current) {
+        requireNoRival(current);
+        if (options.refuses() && current.version() > base) {
+            throw conflict(
+                    current,
+                    "The table was changed after the base " + base
+                            + ". Start again from the current version, or keep those changes with on_conflict=rebase.");
         }
     }
 
@@ -201,13 +206,29 @@ public final class UploadChecks {
 
     /** How many keys it may take out of the file that it is set against. */
     public long mostRemoved(Table current, LeftOut leftOut) {
-        return FileGuards.mostRemoved(
-                originIn(current).rows() - leftOut.previous(), policy.effectiveMaxRemovedPercent());
+        return FileGuards.most(originIn(current).rows() - leftOut.previous(), policy.effectiveMaxRemovedPercent());
     }
 
     public void checkRemoved(Table current, long removed, LeftOut leftOut) {
         FileGuards.checkRemoved(
                 removed, originIn(current).rows() - leftOut.previous(), policy.effectiveMaxRemovedPercent());
+    }
+
+    /** Whether {@code max_changed_percent} holds it. Its builder counts for that, since no later commit changes the verdict. */
+    public boolean guardsChanges(Table current, LeftOut leftOut) {
+        return plan instanceof UploadPlan.Replace
+                && policy.changeLimit() != null
+                && originIn(current).rows() > leftOut.previous();
+    }
+
+    /** How many rows it may add, change and remove together, if that guard holds it. */
+    public long mostChanged(Table current, LeftOut leftOut) {
+        return FileGuards.most(originIn(current).rows() - leftOut.previous(), requireNonNull(policy.changeLimit()));
+    }
+
+    public void checkChanged(Table current, FileChanges changes, LeftOut leftOut) {
+        FileGuards.checkChanged(
+                changes, originIn(current).rows() - leftOut.previous(), requireNonNull(policy.changeLimit()));
     }
 
     /** Throws if an undo must put later merges into a file with other columns than theirs, which are the table's. */

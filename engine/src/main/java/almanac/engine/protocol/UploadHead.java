@@ -46,7 +46,11 @@ public record UploadHead(
     }
 
     public boolean resumable() {
-        return kind == Upload.Kind.IN_PARTS;
+        return kind == Upload.Kind.IN_PARTS || progress.review() != null;
+    }
+
+    public boolean isInReview() {
+        return progress.state() == Upload.State.IN_REVIEW;
     }
 
     /** The whole record, which has no value if the upload has ended since. */

@@ -38,6 +38,10 @@ public record UploadOptions(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable KeyChoice otherKey,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileFormat format) {
     public UploadOptions {
+        if (dryRun && rule != null && Boolean.TRUE.equals(rule.review())) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A review has the counts of a dry run, and can then be approved. Leave out dry_run=true or review=true.");
+        }
         if (rule != null && rule.mode() == RuleOptions.Mode.EDITS && base == null) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "With as_edits=true, give the version that the file was exported from, as base=N.");
@@ -74,6 +78,10 @@ public record UploadOptions(
 
     boolean overwrites(Placement settings) {
         return overwriteEdits != null ? overwriteEdits : settings.overwriteEdits();
+    }
+
+    public boolean reviews() {
+        return Boolean.TRUE.equals(ruleOptions().review());
     }
 
     public KeyChoice keyChoice() {

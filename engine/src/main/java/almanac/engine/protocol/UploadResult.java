@@ -11,6 +11,7 @@ import almanac.engine.rebase.UnsureKeys;
 import almanac.format.cells.Schema;
 import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.Table;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousRows those of the previous file
  * @param schema null only in a result that 0.1.0 saved
  * @param changes against the previous file, if the upload was a merge or was stored as a difference
- * @param preview only for a dry run, whose {@code version} is the one that it was compared with
+ * @param preview only for a dry run or an upload in review, whose {@code version} is the one that it was compared with
  * @param mode null for a replace or a restore
  * @param skipped null for a restore, and where an earlier release read the file or a part of it
  * @param rebasedMerges how many later ones were put into its file
@@ -45,7 +46,8 @@ public record UploadResult(
         long rebasedMerges,
         @Nullable Long first,
         @Nullable UnsureKeys unsure,
-        MergedRows mergedRows) {
+        MergedRows mergedRows,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inReview) {
     /** A result of 0.3.0 counts no merged rows. */
     public UploadResult {
         mergedRows = Objects.requireNonNullElse(mergedRows, MergedRows.NONE);
@@ -75,7 +77,8 @@ public record UploadResult(
                 upload.checks().laterMerges(before),
                 work.isRepeat() && preview == null ? history.firstSending(before) : null,
                 unsure.first().isEmpty() ? null : unsure,
-                replacement.mergedRows());
+                replacement.mergedRows(),
+                upload.awaitsApproval());
     }
 
     /** A replace counts its file as it was sent, without merges. */
@@ -104,7 +107,8 @@ public record UploadResult(
                 rebasedMerges,
                 first,
                 null,
-                mergedRows);
+                mergedRows,
+                inReview);
     }
 
     public Outcome.Ended end(Upload.State state, Prepared work, @Nullable String digest) {

@@ -38,13 +38,18 @@ public final class CatchUp {
 
     /** Throws the upload's refusal if the edits give cause for one. The table must not {@linkplain Prepared#isOutdatedBy outdate} it. */
     public Prepared to(Table table, Prepared was) {
-        Replacement replacement = fileAt(table, was);
-        if (replacement.leavesTraces() && !was.replacement().leavesTraces()) {
-            replacement = replacement.hidingChanges();
-        }
+        Replacement replacement = laterFile(table, was);
         Rebaser rebaser = new Rebaser(node, name, replacement, objects, packBytes);
         Rebased soFar = hasLaterUploads(table, was) ? rebaser.pastMerges(was, table) : was.rebased();
         return new Prepared(table, replacement, rebaser.advance(table, soFar));
+    }
+
+    /** As {@link #fileAt}, for a file that is known to be a repeat or none. */
+    public Replacement laterFile(Table table, Prepared was) {
+        Replacement replacement = fileAt(table, was);
+        return replacement.leavesTraces() && !was.replacement().leavesTraces()
+                ? replacement.hidingChanges()
+                : replacement;
     }
 
     /** Its file alone. */

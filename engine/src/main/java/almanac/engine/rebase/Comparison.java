@@ -21,7 +21,9 @@ import almanac.format.keyed.Slice;
 import almanac.format.rows.IndexedRows;
 import almanac.format.rows.RowSet;
 import almanac.format.rows.StripeSet;
+import almanac.format.snapshot.FileChanges;
 import almanac.format.snapshot.RowStack;
+import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import almanac.format.view.Overlay;
 import almanac.format.view.TableView;
@@ -61,8 +63,10 @@ public final class Comparison {
     private final TableView after;
     private final List<OpenLayer> keyed;
     private final boolean sameColumns;
+    private final @Nullable SharedColumns shared;
 
-    private Comparison(TableView before, TableView after, @Nullable Listener listener) {
+    private Comparison(TableView before, TableView after, @Nullable Listener listener, @Nullable SharedColumns shared) {
+        this.shared = shared;
         this.listener = listener;
         this.guarded = listener == null ? null : new GuardedRows(before, after);
         this.before = before;
@@ -80,6 +84,25 @@ public final class Comparison {
             Replacement replacement,
             List<Run> edits,
             @Nullable Listener listener) {
+        return of(node, local, table, replacement, edits, listener, null);
+    }
+
+    /** Compares a table's file with a replacement's, by only these columns. */
+    static FileChanges ofFiles(
+            Node node, LocalTables local, Table table, Replacement replacement, SharedColumns shared) {
+        Table unedited = new Table(Snapshot.none(table.snapshot().seed()), table.base());
+        Preview found = of(node, local, unedited, replacement, List.of(), null, shared);
+        return new FileChanges(found.added(), found.changed(), found.removed());
+    }
+
+    private static Preview of(
+            Node node,
+            LocalTables local,
+            Table table,
+            Replacement replacement,
+            List<Run> edits,
+            @Nullable Listener listener,
+            @Nullable SharedColumns shared) {
         Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
         RowStack old = table.stack();
         RowStack fresh = RowStack.of(edits, replacement.fileOver(table));
@@ -99,7 +122,7 @@ public final class Comparison {
                 try (LocalTables.Local before = local.open(own, table.hash(), old.splitInto(passes), stripes);
                         LocalTables.Local after =
                                 local.open(replacement.schema(), table.hash(), fresh.splitInto(passes), stripes)) {
-                    Comparison comparison = new Comparison(before.view(), after.view(), listener);
+                    Comparison comparison = new Comparison(before.view(), after.view(), listener, shared);
                     total = total != null ? total : comparison.new Tally();
                     try {
                         comparison.count(node, old, fresh, pass, total);
@@ -235,6 +258,9 @@ public final class Comparison {
 
     /** A table that was made while the file arrived may have the same columns in another order. */
     private boolean areAlike(byte @Nullable [] old, byte @Nullable [] fresh) {
+        if (shared != null) {
+            return shared.areAlike(old, fresh);
+        }
         if (old == null || fresh == null) {
             return old == null && fresh == null;
         }

@@ -5,6 +5,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.TableName;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
+import almanac.engine.history.Traces;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Damage;
@@ -12,6 +13,7 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
+import almanac.format.cells.Key;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.Layer;
 import almanac.format.keyed.Run;
@@ -115,6 +117,27 @@ public final class Rebaser {
             }
             return checked(table, round(Remains.of(table, loss, soFar.terms()), soFar.without(loss)));
         }
+    }
+
+    /**
+     * A first round for only some keys, which are in order. Its runs are inline, and good only for reading those keys. Past
+     * {@code mostBytes} it throws {@link TooWideException}.
+     */
+    public static Rebased ofKeys(Node node, TableName name, Prepared nothing, List<Key> keys, long mostBytes) {
+        Table table = nothing.table();
+        List<Run> runs = table.snapshot().edits();
+        if (runs.isEmpty() || keys.isEmpty()) {
+            return nothing.rebased();
+        }
+        Round round = new Round(
+                table,
+                nothing.replacement(),
+                nothing.rebased(),
+                runs,
+                List.of(Traces.naming(keys)),
+                Round.Mode.AGAIN,
+                0);
+        return new Rebaser(node, name, nothing.replacement(), null, mostBytes).run(round);
     }
 
     /** The first round, for a replacement that is {@link Replacement#unchanged}. */

@@ -68,14 +68,20 @@ public record SomeKeys(
         });
     }
 
-    private SomeKeys picked(long bytesOfEach, UnaryOperator<SomeKeys> pick) {
-        int atOnce = (int) Math.max(1, node.sizes().sliceBytes() / Math.max(1, bytesOfEach));
+    SomeKeys picked(long bytesOfEach, UnaryOperator<SomeKeys> pick) {
         List<Key> picked = new ArrayList<>();
-        for (int from = 0; from < list.size(); from += atOnce) {
-            picked.addAll(pick.apply(only(list.subList(from, Math.min(list.size(), from + atOnce))))
-                    .list());
-        }
+        inPortions(bytesOfEach).forEach(some -> picked.addAll(pick.apply(some).list()));
         return only(picked);
+    }
+
+    /** Each has a slice's worth of such rows. */
+    List<SomeKeys> inPortions(long bytesOfEach) {
+        int atOnce = (int) Math.max(1, node.sizes().sliceBytes() / Math.max(1, bytesOfEach));
+        List<SomeKeys> portions = new ArrayList<>();
+        for (int from = 0; from < list.size(); from += atOnce) {
+            portions.add(only(list.subList(from, Math.min(list.size(), from + atOnce))));
+        }
+        return portions;
     }
 
     /** How many have a row in a file. */

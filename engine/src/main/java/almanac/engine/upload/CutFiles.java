@@ -19,13 +19,11 @@ public final class CutFiles {
     private final Node node;
     private final UploadLog log;
     private final KeyedWrites keyed;
-    private final Openings openings;
 
-    CutFiles(Node node, UploadLog log, KeyedWrites keyed, Openings openings) {
+    CutFiles(Node node, UploadLog log, KeyedWrites keyed) {
         this.node = node;
         this.log = log;
         this.keyed = keyed;
-        this.openings = openings;
     }
 
     /**
@@ -48,10 +46,14 @@ public final class CutFiles {
                     .filter(open -> whole.equals(open.whole()) && isSame(open.request(), request))
                     .<Outcome>map(open -> new Outcome.Opened(open.id(), open.base(), true))
                     .findAny()
-                    .orElseGet(() -> openings.open(log.draft(table, Upload.Kind.IN_PARTS, request, options, whole)));
+                    .orElseGet(() ->
+                            log.openings().open(log.draft(table, Upload.Kind.IN_PARTS, request, options, whole), null));
         }
-        if (outcome instanceof Outcome.Opened || (outcome instanceof Outcome.Ended end && isOf(end, whole))) {
+        if (outcome instanceof Outcome.Opened) {
             return outcome;
+        }
+        if (outcome instanceof Outcome.Ended end && isOf(end, whole)) {
+            return log.upToDate(table, end);
         }
         throw Upload.uncut();
     }

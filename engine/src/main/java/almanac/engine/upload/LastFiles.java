@@ -160,6 +160,8 @@ public final class LastFiles {
                 || !known.digest().equals(digest)
                 || known.reading() != readingOf(fingerprint(upload.dialect(encoding)), upload)
                 || !(upload.plan() instanceof UploadPlan.Replace)
+                // A review is rebuilt from its parts.
+                || upload.options().reviews()
                 || new NextShards(node, upload).areAskedToChange()
                 || !upload.columns().renames(table).isEmpty()
                 || !upload.columns().schemaFor(table, table.schema().columns()).equals(table.schema())

@@ -11,28 +11,40 @@ import almanac.format.cells.Key;
 import almanac.format.keyed.Run;
 import almanac.format.keyed.Slice;
 import almanac.format.snapshot.Table;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** The keys that merges have named since an upload's base. Tasks only. */
 record MergedKeys(Node node, Upload upload, Table table) {
-    /** Takes a slice of them at a time. */
     long sum(ToIntFunction<SomeKeys> count) {
+        return bySlice(count::applyAsInt).stream().mapToLong(Integer::longValue).sum();
+    }
+
+    /** No fewer than there are. */
+    long atMost() {
+        return table.lineage().trail().after(upload.base()).stream()
+                .mapToLong(run -> run.inserts().rows())
+                .sum();
+    }
+
+    /** Takes a slice of them at a time. */
+    <T> List<T> bySlice(Function<SomeKeys, T> work) {
         List<Run> trail = table.lineage().trail().after(upload.base());
         if (trail.isEmpty()) {
-            return 0;
+            return List.of();
         }
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
         int bits = Traces.sliceBits(node, trail);
-        long sum = 0;
+        List<T> results = new ArrayList<>();
         for (Slice slice : Slice.ALL.split(bits)) {
-            sum += node.workspace()
+            results.add(node.workspace()
                     .with(upload.table().tenant(), Traces.HEAP_FACTOR * (Run.bytes(trail) >> bits), () -> {
                         List<Key> named = Traces.keysAfter(node, reader, trail, upload.base(), slice);
-                        return count.applyAsInt(
-                                new SomeKeys(node, upload.table(), table, reader, Lane.BULK, slice, named));
-                    });
+                        return work.apply(new SomeKeys(node, upload.table(), table, reader, Lane.BULK, slice, named));
+                    }));
         }
-        return sum;
+        return results;
     }
 }

@@ -359,7 +359,7 @@ final class NextFile {
     }
 
     /** The file of a dry run, or one that is saved as edits, goes to no copy. This node opens it itself when it needs it. */
-    private void index(RowSet set, long seed, boolean areFilesNew) {
+    void index(RowSet set, long seed, boolean areFilesNew) {
         if (upload.plan().stages()) {
             new NextHolders(node, upload.table()).prepare(set.shards(), set.copyBytes());
             arrivals.staging.index(set, seed, areFilesNew);

@@ -7,14 +7,16 @@ import almanac.engine.core.Problem;
 import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadHead;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Opens uploads in parts. It limits a tenant's open ones, whose records every node holds in memory. Tasks only. */
+/** Begins uploads. It limits a tenant's that outlast their requests, whose records every node holds in memory. Tasks only. */
 final class Openings {
     private static final int MAX_PER_TABLE = 100;
     private static final int MAX_PER_TENANT = 1000;
@@ -33,14 +35,16 @@ final class Openings {
         this.catalog = catalog;
     }
 
-    /** Returns the opening, or else the outcome that its key has. A refusal is thrown. */
-    Outcome open(Upload draft) {
+    /** Returns the opening, or else the outcome that its key has, or the end of a small file. A refusal is thrown. */
+    Outcome open(Upload draft, @Nullable SmallFile small) {
         try {
-            keyed.checkUnlessRetried(draft.table(), draft.request(), () -> {
-                log.checkRoom(draft.table());
-                begin(draft);
-            });
-            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, null));
+            if (draft.savesParts()) {
+                keyed.checkUnlessRetried(draft.table(), draft.request(), () -> {
+                    log.checkRoom(draft.table());
+                    begin(draft);
+                });
+            }
+            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, small));
             if (outcome instanceof Outcome.Refused(Problem problem)) {
                 throw new AlmanacException(problem);
             }

@@ -9,7 +9,6 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
-import almanac.engine.core.Cbor;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -31,9 +30,7 @@ import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.protocol.Writes;
-import almanac.format.bytes.Address;
 import almanac.format.cells.Schema;
-import almanac.format.keyed.FileRef;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.NavigableMap;
@@ -63,33 +60,39 @@ public final class PartUploads {
     private final RowParser parser;
 
     private final Resumer resumer;
-    private final Openings openings;
+    private final Reviews reviews;
 
     public PartUploads(Node node, Writes writes, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
         this.keyed = new KeyedWrites(node, writes::send);
         this.log = log;
         this.parser = parser;
-        this.openings = new Openings(node.catalog(), log, keyed);
+
         this.resumer = new Resumer(node, log, parser, isDiskSound);
+        this.reviews = new Reviews(node, log, keyed, parser, resumer);
+    }
+
+    public Reviews reviews() {
+        return reviews;
     }
 
     public void start() {
-        log.start();
+
         resumer.start();
+        reviews.start();
         new LastFiles(node).start();
     }
 
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
-        if (openings.open(draft) instanceof Outcome.Opened opened) {
+        if (log.openings().open(draft, null) instanceof Outcome.Opened opened) {
             return opened;
         }
         throw Request.keyReused();
     }
 
     public CutFiles cutFiles() {
-        return new CutFiles(node, log, keyed, openings);
+        return new CutFiles(node, log, keyed);
     }
 
     /** Returns the part's number of rows once it is saved. */
@@ -149,19 +152,9 @@ public final class PartUploads {
     private @Nullable Outcome earlierOrAdmit(TableName table, Request request, long id) {
         Outcome outcome = keyed.earlier(table, request);
         if (outcome == null) {
-            admit(table, request, id);
+            EditRights.admit(node, request.credential(), table, id);
         }
         return outcome;
-    }
-
-    /** Its refusal neither ends the upload nor binds the key. The mirror must have passed a barrier since the request came. */
-    private void admit(TableName table, Request request, long id) {
-        if (EditRights.binds(node.catalog(), request.credential())) {
-            Upload upload = node.catalog().get(Upload.FAMILY, Ids.text(id));
-            if (upload != null && upload.table().equals(table)) {
-                EditRights.checkTakingPart(node, upload);
-            }
-        }
     }
 
     /** Whether a body that nobody has read has the bytes of a saved part. */
@@ -226,14 +219,11 @@ public final class PartUploads {
             boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(upload), number);
 
+            Receiver receiver = log.receiver(record, objects);
             Received received;
             try {
-                received = log.receiver(record, objects)
-                        .receive(
-                                intake,
-                                schema,
-                                arrivals.bytesBeside(number),
-                                () -> checkedTable(openRecord(table, id)));
+                received = receiver.receive(
+                        intake, schema, arrivals.bytesBeside(number), () -> checkedTable(openRecord(table, id)));
             } catch (AlmanacException e) {
                 if (isKeyOwn
                         && e.code().isRefusal()
@@ -243,9 +233,7 @@ public final class PartUploads {
                 boolean isOfRow = e.code() == ErrorCode.INVALID_CSV || e.code() == ErrorCode.INVALID_FILE;
                 throw guessesKey && isOfRow ? e.with("needs_part", 1) : e;
             }
-            FileRef columns = FileRef.seal(schema.toFile());
-            FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
-            Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
+            Part part = receiver.recordOf(schema, received);
             String digest = received.totals().digest();
             Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), 0, null, digest);
             String name = Part.name(id, number);
@@ -290,7 +278,7 @@ public final class PartUploads {
                     : log.inSlot(table, () -> repeat(openRecord(table, id), caller, digest, encoding));
             outcome = remember(table, request, end);
         }
-        Outcome.Ended end = lastWord((Outcome.Ended) outcome);
+        Outcome.Ended end = ((Outcome.Ended) outcome).lastWord();
         if (end.result() != null && !digest.equals(end.digest())) {
             throw ErrorCode.UPLOAD_CLOSED.because("The upload has ended with its parts, or with another digest.");
         }
@@ -352,10 +340,10 @@ public final class PartUploads {
         }
         Request request = Request.of(caller, new Finish(id, parts));
         node.catalog().sync();
-        keyed.checkUnlessRetried(table, request, () -> admit(table, request, id));
+        keyed.checkUnlessRetried(table, request, () -> EditRights.admit(node, request.credential(), table, id));
         Outcome outcome = keyed.once(table, request, transaction -> freeze(table, caller, id, parts, transaction));
         if (outcome instanceof Outcome.Ended ended) {
-            return lastWord(ended);
+            return ended.lastWord();
         }
         UploadStatus status = log.status(table, id);
         if (status.state() == Upload.State.OPEN) {
@@ -364,7 +352,7 @@ public final class PartUploads {
         }
         resumer.resumeWhatIsDue();
         Outcome.Ended end = status.end();
-        return end == null ? null : lastWord(end);
+        return end == null ? null : end.lastWord();
     }
 
     /** The end is kept with the key, since the upload may be forgotten first. */
@@ -383,22 +371,9 @@ public final class PartUploads {
         return new Outcome.Opened(id, upload.base(), true);
     }
 
-    /** Said again as it was, a full disk or a failure would tell the client to keep retrying. */
-    private static Outcome.Ended lastWord(Outcome.Ended end) {
-        Problem problem = end.problem();
-        if (problem != null && !problem.code().isRefusal()) {
-            throw ErrorCode.UPLOAD_CLOSED.because(
-                    "The upload has ended and wrote nothing, so start a new one. The cause was: " + problem.message());
-        }
-        return end;
-    }
-
-    /** Waits for the end of an upload whose commit was accepted. */
+    /** Waits until an upload whose commit was accepted has ended, or is in review. */
     public UploadResult awaitResult(TableName table, long id) {
-        while (!node.catalog().awaitUntil(() -> !Upload.isRecorded(node.catalog(), id), 5000)) {
-            node.catalog().sync();
-        }
-        return log.end(table, id).orThrow();
+        return log.awaitEnd(table, id).orThrow();
     }
 
     /** Unless it is named, a new table's key is part 1's first column, and a part that comes before has only its own. */

@@ -13,6 +13,7 @@ import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
+import almanac.engine.core.Cbor;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Settings;
@@ -79,7 +80,7 @@ final class Receiver {
      * @param check throws once the upload has no chance any more
      */
     Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
-        boolean getsRecord = upload.resumable() && upload.progress().state() == Upload.State.OPEN;
+        boolean getsRecord = upload.savesParts() && upload.progress().state() == Upload.State.OPEN;
         if (getsRecord) {
             partRecords.requireRoom(upload.table().tenant(), quotas.storageBytes(upload.table()));
         }
@@ -92,7 +93,7 @@ final class Receiver {
                 () -> new Matched.Handler(likeness.packingFor(schema, packing).packer()));
         long heldBytes = (long) HELD_DIFFERENCE_FACTOR * node.sizes().keyedBytes();
         HeldDifference held =
-                upload.resumable() ? null : arrivals.holdDifference(node, outbox, packing.hash(), heldBytes);
+                upload.savesParts() ? null : arrivals.holdDifference(node, outbox, packing.hash(), heldBytes);
         Repeats repeats = held == null ? new Repeats() : held.repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
@@ -112,7 +113,7 @@ final class Receiver {
             });
             for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
                 RowParser.Chunk<RowFile.Frames> chunk = next.get();
-                lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
+                lines = lines.then(rows, chunk.lines(), upload.savesParts() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
                 rows += chunk.rows();
                 Limits.checkUpload(rows, /* bytes= */ 0);
                 compared.add(
@@ -129,7 +130,7 @@ final class Receiver {
                     : held != null
                             ? held.token(likeness.comparedSet())
                             : node.compute(() -> repeats.toFile(likeness.comparedSet()));
-            if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
+            if (repeated != null && upload.savesParts() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);
             }
             Received received = new Received(
@@ -141,6 +142,13 @@ final class Receiver {
         }
     }
 
+    /** The record of a part that it has received. */
+    Part recordOf(Schema schema, Received received) {
+        FileRef columns = FileRef.seal(schema.toFile());
+        FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
+        return Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
+    }
+
     /** A file that comes in one request is kept in memory for as long as it may yet turn out small. */
     RowFileWriter writer() {
         Settings.Sizes sizes = node.sizes();
@@ -150,9 +158,9 @@ final class Receiver {
                 outbox,
                 objects,
                 sizes.rowFileBytes(),
-                upload.resumable() ? 0 : sizes.keyedBytes(),
+                upload.savesParts() ? 0 : sizes.keyedBytes(),
                 file -> {
-                    boolean mayBeJoined = upload.resumable() && RowFileJoiner.isSmall(file, sizes);
+                    boolean mayBeJoined = upload.savesParts() && RowFileJoiner.isSmall(file, sizes);
                     if (upload.plan().replacesFile() && !likeness.isComparing() && !mayBeJoined) {
                         staging.offer(file, seed);
                     }

@@ -14,7 +14,6 @@ import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.SomeKeys;
 import almanac.engine.storage.LocalTables;
 import almanac.format.cells.Key;
-import almanac.format.keyed.Run;
 import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.function.Supplier;
@@ -37,13 +36,12 @@ record Removals(
             return sent;
         }
         long most = checks.mostRemoved(table, leftOut) + leftOut.removed();
-        List<Run> trail = table.lineage().trail().after(upload.base());
-        long named = trail.stream().mapToLong(run -> run.inserts().rows()).sum();
+        long named = new MergedKeys(node, upload, table).atMost();
         long growth = sent.file().rows() - table.base().file().rows();
         if (sent.knownChanges() == null
                 && !WholeFileChanges.areCheap(table, sent)
-                && explaining(() -> new AddedKeys(node, upload.table(), table, sent.file())
-                        .areSurelyAtMost(most - named + growth))) {
+                && explaining(() -> new RowSample(node, upload.table(), table, sent.file())
+                        .addsSurelyAtMost(most - named + growth))) {
             return sent;
         }
         Replacement counted = WholeFileChanges.counted(node, local, upload, table, sent, true);

@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Sees uploads in parts from their accepted commit to their end, taking over from any builder that fails. The record
+ * Sees uploads from the accepted commit of their parts, or their approval, to their end, taking over from any builder that fails. The record
  * counts the attempts, since an upload may itself be what kills its builders.
  */
 final class Resumer {
@@ -104,7 +104,7 @@ final class Resumer {
                 || (!builders.isSound(builder) && builders.isSound(node.id()))
                 || !members.with(Role.BUILD).contains(builder);
         return upload.resumable()
-                && upload.progress().state() != Upload.State.OPEN
+                && !upload.progress().awaitsClient()
                 && (builder.equals(node.id())
                         || (orphaned
                                 && builders.ranked(upload.table()).getFirst().equals(node.id())));
@@ -134,7 +134,8 @@ final class Resumer {
 
     private Outcome finish(UploadWorkflow workflow) {
         try {
-            return workflow.commit(new SavedParts(node, parser, workflow).gather());
+            Outcome approved = workflow.commitAsReviewed();
+            return approved != null ? approved : workflow.commit(new SavedParts(node, parser, workflow).gather());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal() && !isDiskSound.getAsBoolean()) {
                 return passOn(workflow, e);

@@ -42,7 +42,9 @@ final class SmallFiles {
 
     @Nullable
     SmallFile build(Upload draft, Body body, Encoding encoding) {
-        if (encoding.compression() != Encoding.Compression.NONE || !(draft.plan() instanceof UploadPlan.Replace)) {
+        if (encoding.compression() != Encoding.Compression.NONE
+                || !(draft.plan() instanceof UploadPlan.Replace)
+                || draft.savesParts()) {
             return null;
         }
         CompletableFuture<Body> whole = body.unasked().orElse(null);

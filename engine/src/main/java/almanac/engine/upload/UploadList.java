@@ -28,9 +28,8 @@ public final class UploadList {
 
     private UploadList() {}
 
-    /** Newest first. A name that is no table may have some too, such as a refused first upload. */
-    public static List<Listed> of(Node node, TableName name, Charge charge) {
-        node.catalog().sync();
+    /** Newest first. A name that is no table may have some too, such as a refused first upload. The mirror must have passed a barrier. */
+    static List<Listed> of(Node node, TableName name, Charge charge) {
         new History(node).chargeBase(name, charge);
         List<Listed> all = new ArrayList<>();
         Upload.of(node.catalog(), name)

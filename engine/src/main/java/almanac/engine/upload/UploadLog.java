@@ -21,18 +21,22 @@ import almanac.engine.core.EditPolicy;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
 import almanac.engine.core.Page;
+import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.CsvLayout;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.KeyedWrites;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Remembered;
 import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadHead;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadPlan;
 import almanac.engine.protocol.UploadResult;
@@ -40,13 +44,16 @@ import almanac.engine.protocol.Writes;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.tenant.Quotas;
+import almanac.engine.tenant.Token;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
 import almanac.format.rule.Fate;
 import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +74,8 @@ public final class UploadLog {
     private final Map<Long, Arrivals> arrivals = new HashMap<>();
     private final Budget budget;
     private final History history;
+    private final Openings openings;
+    private final ReviewedFiles reviewed;
     private final Precedence precedence = new Precedence();
 
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
@@ -79,9 +88,17 @@ public final class UploadLog {
         this.quotas = quotas;
         this.workshop = Workshop.of(node, this.writes, quotas, budget, local);
         this.barriers = new Barriers(node);
+        this.openings = new Openings(node.catalog(), this, new KeyedWrites(node, writes::send));
+        this.reviewed = new ReviewedFiles(node.settings().cacheBytes());
     }
 
-    void start() {}
+    Openings openings() {
+        return openings;
+    }
+
+    ReviewedFiles reviewed() {
+        return reviewed;
+    }
 
     public Workshop workshop() {
         return workshop;
@@ -89,9 +106,10 @@ public final class UploadLog {
 
     public UploadStatus status(TableName table, long id) {
         node.catalog().sync();
+        endIfRefused(record(table, id));
         Upload upload = record(table, id).value();
-        if (upload == null) {
-            Outcome.Ended end = end(table, id);
+        if (upload == null || upload.progress().state() == Upload.State.IN_REVIEW) {
+            Outcome.Ended end = upload == null ? end(table, id) : summaryOf(upload);
             return new UploadStatus(
                     id,
                     end.state(),
@@ -122,9 +140,91 @@ public final class UploadLog {
                 null);
     }
 
+    /** A key's outcome may say that its upload came into review. This is what has become of that. */
+    Outcome.Ended upToDate(TableName table, Outcome.Ended ofKey) {
+        return ofKey.state() != Upload.State.IN_REVIEW
+                ? ofKey
+                : endAtLast(table, ofKey.upload()).lastWord();
+    }
+
+    private Outcome.Ended endAtLast(TableName table, long id) {
+        Outcome.Ended end = status(table, id).end();
+        return end != null ? end : awaitEnd(table, id);
+    }
+
+    /** Waits until an upload that needs nothing more from its client has ended, or is in review. */
+    Outcome.Ended awaitEnd(TableName table, long id) {
+        BooleanSupplier isAtRest = () -> {
+            UploadHead head = node.catalog().get(UploadHead.FAMILY, Ids.text(id));
+            return head == null || head.isInReview();
+        };
+        while (!node.catalog().awaitUntil(isAtRest, 5000)) {
+            node.catalog().sync();
+        }
+        Upload upload = record(table, id).value();
+        return upload == null ? end(table, id) : summaryOf(upload);
+    }
+
+    private Outcome.Ended summaryOf(Upload inReview) {
+        FileRef summary = requireNonNull(inReview.progress().review()).summary();
+        return Outcome.Ended.ofFile(node.await(node.files().readOnce(summary, ObjectStore.Lane.PROMPT)));
+    }
+
+    /** Ends an upload in review if a commit or a revocation since would refuse its approval. All who tell of one call this first. */
+    void endIfRefused(Versioned<Upload> record) {
+        Upload upload = record.value();
+        if (upload == null || upload.progress().state() != Upload.State.IN_REVIEW) {
+            return;
+        }
+        try {
+            upload.tokens().forEach(credential -> Token.unrevoked(node, credential));
+            upload.checks().requireNoConflict(node.table(upload.table()));
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            // Whoever comes to approve it would take a 401 for a verdict on their own token.
+            Problem why = e.code() == ErrorCode.UNAUTHORIZED
+                    ? ErrorCode.UPLOAD_CLOSED.because(e.problem().message()).problem()
+                    : e.problem();
+            close(record, Outcome.Ended.without(upload, Upload.State.REFUSED, why, null));
+        }
+    }
+
+    /** For a purge, since they may hold rows that it erases. One that has been approved meanwhile goes on. */
+    public void abortReviews(TableName table) {
+        inReview(table).forEach(this::endIfRefused);
+        inReview(table).forEach(record -> close(record, record.get().aborted()));
+    }
+
+    /** See {@link UploadList}. */
+    public List<UploadList.Listed> list(TableName table, Charge charge) {
+        node.catalog().sync();
+        inReview(table).forEach(this::endIfRefused);
+        return UploadList.of(node, table, charge);
+    }
+
+    private List<Versioned<Upload>> inReview(TableName table) {
+        return UploadHead.all(node.catalog()).stream()
+                .filter(head -> head.isInReview() && head.table().equals(table))
+                .map(head -> head.record(node.catalog()))
+                .toList();
+    }
+
+    /** Unless its record has changed. The mirror then shows whichever has happened. */
+    private void close(Versioned<Upload> record, Outcome.Ended end) {
+        writes.send(record.get().table(), new Operation.CloseUpload(record.get(), record.unchanged(), end));
+        node.catalog().sync();
+    }
+
     /** The rows that an upload counted. */
     public Page<ReportedRow> report(TableName table, long id, @Nullable String cursor, int limit, Charge charge) {
-        Outcome.Ended end = status(table, id).end();
+        return report(table, status(table, id), cursor, limit, charge);
+    }
+
+    public Page<ReportedRow> report(
+            TableName table, UploadStatus status, @Nullable String cursor, int limit, Charge charge) {
+        Outcome.Ended end = status.end();
         Schema schema = end == null ? null : end.schema();
         UploadResult result = end == null ? null : end.result();
         if (result != null
@@ -143,12 +243,9 @@ public final class UploadLog {
     /** Aborts an upload unless it has ended, and returns its end. */
     public Outcome.Ended abort(TableName table, long id) {
         node.catalog().sync();
+        endIfRefused(record(table, id));
         for (Versioned<Upload> record = record(table, id); record.value() != null; record = record(table, id)) {
-            writes.send(
-                    table,
-                    new Operation.CloseUpload(
-                            record.get(), record.unchanged(), record.get().aborted()));
-            node.catalog().sync();
+            close(record, record.get().aborted());
         }
         return end(table, id);
     }
@@ -265,7 +362,7 @@ public final class UploadLog {
         // The first attempt at a commit carries on with what the parts have staged and opened.
         Arrivals known =
                 Objects.requireNonNullElseGet(arrivals.remove(record.get().id()), () -> newArrivals(record));
-        UploadWorkflow workflow = new UploadWorkflow(node, workshop, record, known);
+        UploadWorkflow workflow = new UploadWorkflow(node, workshop, record, known, reviewed);
         running.put(record.get().id(), workflow);
         try {
             return attempt.apply(workflow);

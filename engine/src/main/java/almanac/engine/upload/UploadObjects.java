@@ -26,7 +26,8 @@ final class UploadObjects implements AutoCloseable {
         this.node = node;
         this.upload = record.get();
         // While it is open, an upload in parts has no epoch, and several requests may try to commit it by its digest.
-        ObjectWriter own = upload.resumable() && upload.progress().state() == Upload.State.OPEN
+        // So it is in review.
+        ObjectWriter own = upload.resumable() && upload.progress().awaitsClient()
                 ? ObjectWriter.atRandom(node, upload.id())
                 : new ObjectWriter(node, upload.id(), upload.progress().epoch());
         this.writer = own.labelled(new Label(upload.table(), record.generation()));

@@ -10,6 +10,7 @@ import almanac.engine.build.RowFileJoiner;
 import almanac.engine.build.RowFileWriter;
 import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Limits;
@@ -21,6 +22,7 @@ import almanac.engine.protocol.ChangedExport;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Origin;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Part;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
@@ -37,12 +39,14 @@ import almanac.engine.rebase.Replacement;
 import almanac.engine.rebase.Sameness;
 import almanac.engine.rebase.SupersededException;
 import almanac.engine.storage.Damage;
+import almanac.format.bytes.Address;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.Run;
 import almanac.format.rows.RowSet;
 import almanac.format.snapshot.Base;
 import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
 import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +73,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link PartUploads} has a request for each of the three. In {@link Uploads}, one request is all of them.
  *
+ * <p>A replace that is to be reviewed stops before the swap, and its approval goes on from the rebase ({@link Reviews}).
+ *
  * <p>A {@link SmallFile} is built first, and usually committed by the swap that would have opened its upload. A file that is
  * saved as edits is compared with its base in place of the last two steps ({@link ChangedExport}).
  *
@@ -94,13 +100,15 @@ final class UploadWorkflow {
     private final NextFile next;
     private final PointerStore.Condition guard;
     private final MergePause pause;
+    private final ReviewedFiles reviewed;
     private @Nullable String digest;
     private Outcome.@Nullable BytesRead bytesRead;
 
     private int files;
     private int filesDone;
 
-    UploadWorkflow(Node node, Workshop workshop, Versioned<Upload> record, Arrivals arrivals) {
+    UploadWorkflow(Node node, Workshop workshop, Versioned<Upload> record, Arrivals arrivals, ReviewedFiles reviewed) {
+        this.reviewed = reviewed;
         this.node = node;
         this.workshop = workshop;
         this.upload = record.get();
@@ -142,8 +150,23 @@ final class UploadWorkflow {
     }
 
     Received receive(Intake intake, Schema schema) {
-        return new Receiver(node, workshop, upload, objects.writer(), arrivals)
-                .receive(intake, schema, 0, this::checkedTable);
+        return receiver().receive(intake, schema, 0, this::checkedTable);
+    }
+
+    /** For a file that came in one request, and is to outlast that. */
+    void saveAsOnlyPart(Schema schema, Received file) {
+        Part part = receiver().recordOf(schema, file);
+        String name = Part.name(upload.id(), 1);
+        node.catalog()
+                .swap(new Transaction().require(guard).replace(node.catalog().read(Part.FAMILY, name), part));
+        // A conflict may be with this very swap, so the record decides.
+        if (!part.isSameAs(node.catalog().get(Part.FAMILY, name))) {
+            throw Upload.overtaken();
+        }
+    }
+
+    private Receiver receiver() {
+        return new Receiver(node, workshop, upload, objects.writer(), arrivals);
     }
 
     RowFileWriter writer() {
@@ -156,7 +179,7 @@ final class UploadWorkflow {
         List<FileRef> arrived =
                 parts.stream().flatMap(part -> part.files().stream()).toList();
         RowSet fresh = new RowSet(
-                upload.resumable()
+                upload.savesParts()
                         ? new RowFileJoiner(node, checkedTable().hash(), this::writer).join(arrived)
                         : arrived);
         files = Math.max(1, fresh.files().size());
@@ -186,6 +209,45 @@ final class UploadWorkflow {
         }
     }
 
+    /** Builds the file of an upload in review once more. */
+    ReviewedFile rebuild(Contents contents) {
+        while (true) {
+            BuiltFile built = next.of(contents);
+            try {
+                return ReviewedFile.of(beforeRounds(built), built.known());
+            } catch (OutdatedException _) {
+                // The next file fits the table.
+            }
+        }
+    }
+
+    /**
+     * Commits an approved upload with the file that this builder has kept. It meets all the edits anew, since an agreement with
+     * one must count from now. Null if the file has to be built from its parts.
+     */
+    @Nullable
+    Outcome commitAsReviewed() {
+        ReviewedFile file = upload.progress().approvedBy() == null ? null : reviewed.remove(upload.id());
+        if (file == null) {
+            return null;
+        }
+        try {
+            FileLayer own = file.replacement().file();
+            checkSaved(own.files());
+            if (own.hasRowFiles()) {
+                next.index(own.rowSet(), file.table().snapshot().seed(), /* areFilesNew= */ false);
+            }
+            Prepared work = file.meeting(arrivals.headStart.nothing(checkedTable()));
+            stage(work);
+            return swap(checkKept(advance(work)), List.of(), file.known());
+        } catch (RuntimeException e) {
+            if (!(e instanceof OutdatedException) && !Damage.isLoss(e)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
     /** Ends this attempt. */
     void release() {
         pause.close();
@@ -202,23 +264,36 @@ final class UploadWorkflow {
     }
 
     private Prepared rebased(BuiltFile built) {
-        Prepared work = staged(built.replacement(), built.builtOn());
-        if (upload.plan() instanceof UploadPlan.Replace) {
-            work = withHeadStart(work, built.sent());
-        }
+        Prepared work = beforeRounds(built);
         // A merge's dry run has read the rows of just one file.
-        work = built.merge() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work);
-        checkKept(work.table(), work.replacement(), work.rebased());
-        return work;
+        return checkKept(
+                built.merge() != null && !upload.plan().commits() ? catchUp.to(work.table(), work) : advance(work));
+    }
+
+    private Prepared beforeRounds(BuiltFile built) {
+        Prepared work = staged(built.replacement(), built.builtOn());
+        return upload.plan() instanceof UploadPlan.Replace ? withHeadStart(work, built.sent()) : work;
     }
 
     private Outcome end(BuiltFile built, Prepared work, List<PointerStore.Condition> pins) {
-        return upload.plan().commits()
-                ? swap(work, pins, built.known())
-                : close(compared(built.toCompare(work.table()), work).end(Upload.State.ABORTED, work, digest));
+        if (!upload.plan().commits()) {
+            return close(compared(built.toCompare(work.table()), work).end(Upload.State.ABORTED, work, digest));
+        }
+        return upload.awaitsApproval() ? hold(work, built.known()) : swap(work, pins, built.known());
     }
 
-    /** Before its first round. */
+    /** Puts the upload into review. */
+    private Outcome hold(Prepared work, LastFiles.@Nullable Known known) {
+        stage(work);
+        ReviewedFile file = ReviewedFile.of(work, known);
+        staging.keep(file.replacement().file(), file.table().snapshot().seed());
+        Outcome.Ended reply = compared(work.table(), work).end(Upload.State.IN_REVIEW, work, digest);
+        FileRef summary = objects.writer().save(Address.Kind.PART, reply.toFile());
+        reviewed.put(upload.id(), file);
+        return workshop.writes()
+                .send(upload.table(), new Operation.HoldUpload(upload, guard, summary, reply.withoutRows()));
+    }
+
     private Prepared staged(Replacement built, Table builtOn) {
         upload.checks().check(tableAfter(builtOn), built);
         upload.checks().checkGuards(builtOn, built);
@@ -252,7 +327,7 @@ final class UploadWorkflow {
         var _ = staging.findRoom(work.replacement().file());
     }
 
-    /** With the merges up to the table that it was built on in its file, and within {@code max_removed_percent}. */
+    /** With the merges up to the table that it was built on in its file, and within {@code max_removed_percent} and {@code max_changed_percent}. */
     private Prepared withMerges(Prepared built, BuiltFile.Sent sent, AtBase atBase) {
         Replacement file = catchUp.withMerges(built, atBase, this::isDamaged, saved -> {
             if (upload.plan().stages()) {
@@ -260,9 +335,11 @@ final class UploadWorkflow {
             }
         });
         MetMerges met = file.overlaid().merges();
-        FileChanges counted = new Removals(
+        Replacement checked = new Removals(
                         node, workshop.local(), upload, built.table(), sent.unsentAmong(), met.leftOut())
-                .checked(built.replacement())
+                .checked(built.replacement());
+        FileChanges counted = new LargeChanges(node, workshop.local(), upload, built.table(), atBase, met.leftOut())
+                .checked(checked)
                 .compared();
         return new Prepared(
                 built.table(), counted == null ? file : file.comparedAs(counted.plus(met.changes())), built.rebased());
@@ -311,7 +388,7 @@ final class UploadWorkflow {
         return work;
     }
 
-    /** The result of a dry run. */
+    /** The result of a dry run, which a review shows too. */
     private UploadResult compared(Table before, Prepared work) {
         List<Run> edits = work.rebased().editsOver(work.table(), work.replacement());
         Preview preview = node.damage()
@@ -394,7 +471,10 @@ final class UploadWorkflow {
     }
 
     /** This node and the copies may still have what the store has lost, so no read need have failed. */
-    private void checkKept(Table table, Replacement replacement, Rebased rebased) {
+    private Prepared checkKept(Prepared work) {
+        Table table = work.table();
+        Replacement replacement = work.replacement();
+        Rebased rebased = work.rebased();
         Base.Live content = rebased.contentOf(table, replacement);
         Set<FileRef> next = new HashSet<>(content.file().files());
         Stream.concat(content.notes().stream(), rebased.editsOver(table, replacement).stream())
@@ -403,6 +483,7 @@ final class UploadWorkflow {
                 .requireSound(
                         upload.table(),
                         table.files().stream().filter(next::contains).toList());
+        return work;
     }
 
     /** Throws if the store has lost any of the files that the upload saved earlier. */

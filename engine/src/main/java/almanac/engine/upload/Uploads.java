@@ -21,7 +21,6 @@ import almanac.engine.port.DigestKind;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.protocol.KeyedWrites;
-import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Received;
 import almanac.engine.protocol.RuleOptions;
@@ -40,7 +39,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Uploads and restores that begin and end within one request. */
+/** Uploads and restores in which one request is the beginning, the only part and the commit. */
 public final class Uploads {
 
     /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
@@ -103,7 +102,7 @@ public final class Uploads {
         } catch (AlmanacException e) {
             throw draft.bindsKey() ? NodeLimit.toldTo(caller, e) : e;
         }
-        return end.orThrow();
+        return log.upToDate(table, end).orThrow();
     }
 
     /**
@@ -135,7 +134,7 @@ public final class Uploads {
             // Digests of two kinds say nothing of each other, but the file will.
             throw DigestKind.of(digest) == DigestKind.of(end.digest()) ? Request.keyReused() : LastFiles.unknown();
         }
-        return end.orThrow();
+        return log.upToDate(table, end).orThrow();
     }
 
     /** Commits the rows and columns of an earlier version as a new one. */
@@ -337,6 +336,9 @@ public final class Uploads {
         Schema schema = upload.columns().schemaFor(table, header);
         Received file = workflow.receive(intake, schema);
         workflow.setDigest(file.totals().digest());
+        if (upload.savesParts()) {
+            workflow.saveAsOnlyPart(schema, file);
+        }
         if (upload.plan() instanceof UploadPlan.AsEdits) {
             releaseBody.run();
         }
@@ -353,7 +355,7 @@ public final class Uploads {
         String recordKey = Upload.FAMILY.key(Ids.text(draft.id()));
         node.claims().hold(recordKey);
         try {
-            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, small));
+            Outcome outcome = log.openings().open(draft, small);
             if (outcome instanceof Outcome.Opened opened && opened.upload() == draft.id()) {
                 outcome = log.run(openedRecord(draft), workflow -> endOf(workflow, work));
             }

@@ -55,7 +55,8 @@ final class Aftermath {
                 30_000,
                 "accepted uploads",
                 () -> pointers.names(Upload.FAMILY).stream()
-                        .filter(id -> pointers.get(Upload.FAMILY, id).progress().state() != Upload.State.OPEN)
+                        .filter(id ->
+                                !pointers.get(Upload.FAMILY, id).progress().awaitsClient())
                         .toList());
         becomesEmpty(
                 STRAGGLERS_MILLIS,

@@ -28,6 +28,9 @@ final class Ask {
         /** The place of its first try among all openings. */
         Long order;
 
+        /** Whether its client has tried to abort its upload. */
+        boolean isAborted;
+
         Binding(String key, long sinceMillis, int firstStep) {
             this.key = key;
             this.sinceMillis = sinceMillis;
@@ -99,6 +102,7 @@ final class Ask {
 
     boolean makesVersion(UploadResult result) {
         return !isDryRun()
+                && !result.inReview()
                 && !(options().ruleOptions().mode() == RuleOptions.Mode.EDITS
                         && result.changes().equals(FileChanges.NONE));
     }

@@ -262,7 +262,7 @@ final class Auditor {
                 null,
                 null,
                 null,
-                null,
+                Upload.Progress.open(""),
                 0,
                 Levels.FIRST);
     }

@@ -64,7 +64,8 @@ final class Editor {
                 null,
                 null,
                 dice.oneOf(null, EditPolicy.NEVER, 1L),
-                dice.oneOf(null, null, 0.0, 0.0005, 0.002, 12.0));
+                dice.oneOf(null, null, 0.0, 0.0005, 0.002, 12.0),
+                dice.oneOf(null, null, EditPolicy.ANY_CHANGE, 0.0, 10.0, 25.0, 60.0, 150.0));
         Caller caller = new Caller("admin", work.uniqueKey());
         work.client.once(
                 "configure",

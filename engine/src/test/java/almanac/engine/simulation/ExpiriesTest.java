@@ -216,7 +216,7 @@ class ExpiriesTest {
             scene.replace("", "id,a", "filed,1", "erased,1");
             scene.delete("erased");
             purge(scene);
-            configure(scene, new EditPolicy(null, null, null, null, null, SECONDS, null));
+            configure(scene, new EditPolicy(null, null, null, null, null, SECONDS, null, null));
             Stream.of("filed", "erased", "later", "merged", "short").forEach(scene::delete);
             scene.replace("mode=merge", "id,a", "merged,1");
             assertThat(held(scene))
@@ -259,7 +259,7 @@ class ExpiriesTest {
     void tableOfShortLivedKeysStopsGrowing() {
         Scene.large(scene -> {
             scene.replace("", file(1, "1"));
-            configure(scene, new EditPolicy(null, null, null, null, null, 1L, null));
+            configure(scene, new EditPolicy(null, null, null, null, null, 1L, null, null));
             for (int key = 0; key < 150; key++) {
                 scene.put("short" + key, "a=1");
                 scene.delete("short" + key);

@@ -35,6 +35,12 @@ final class Export implements Reads.Output {
         }
     }
 
+    void readReview(Engine engine, TableName table, long upload) {
+        try (Charge charge = engine.budget().open(table.tenant())) {
+            engine.builder().reviews().export(table, "", upload, this, charge);
+        }
+    }
+
     @Override
     public void begin(long exported, Schema columns) {
         version = exported;

@@ -130,7 +130,7 @@ class FeedHistoriesTest {
         }
 
         private void setGates(double maxRemovedPercent, ColumnRules rules) {
-            EditPolicy policy = new EditPolicy(null, null, null, maxRemovedPercent, rules, null, null);
+            EditPolicy policy = new EditPolicy(null, null, null, maxRemovedPercent, rules, null, null, null);
             Caller caller = new Caller("admin", "gates " + dice.below(1 << 30));
             scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, policy));
         }

@@ -3,9 +3,12 @@ package almanac.engine.simulation;
 import almanac.engine.core.ColumnRule;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.protocol.Edit;
+import almanac.reference.ChangeLimit;
+import almanac.reference.Edited;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** What a table's rules and {@code max_removed_percent} hold back, by the contract. It knows no types, and no renamed columns. */
+/** What a table's rules, {@code max_removed_percent} and {@code max_changed_percent} hold back, by the contract. Its rules know no types, and no renamed columns. */
 record Gates(EditPolicy policy) {
     boolean refuse(Batch batch, Model table) {
         return batch.edits().stream()
@@ -25,6 +28,13 @@ record Gates(EditPolicy policy) {
                 .count();
         return policy.maxRemovedPercent() != null
                 && 100 * removed > policy.maxRemovedPercent() * previous.file().size();
+    }
+
+    /** The previous file is in its own columns. */
+    boolean refuseChanges(Model previous, Map<String, String> renames, Model next) {
+        Map<String, Map<String, String>> renamed = new TreeMap<>(previous.file());
+        renamed.replaceAll((_, row) -> Edited.not(row).renamed(renames).row());
+        return policy.changeLimit() != null && new ChangeLimit(policy.changeLimit()).refuses(renamed, next.file());
     }
 
     private boolean refuse(Map<String, String> cells) {

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -64,6 +65,9 @@ final class Ledger {
     int purgedStep;
 
     long purgedAtMillis;
+
+    /** Whether a purge has been asked for. One that fails may have ended its uploads in review. */
+    boolean isBeingPurged;
 
     private final Cluster cluster;
     private final NavigableSet<Integer> purgedSteps = new TreeSet<>();
@@ -110,6 +114,13 @@ final class Ledger {
             throw new AssertionError(name + " shows version " + version + ", which was never committed");
         }
         return steps.get(lastStepOf(version));
+    }
+
+    /** The steps at which the table may have shown a version. A purge adds one. */
+    IntStream stepsOf(long version) {
+        return IntStream.concat(
+                        IntStream.of(lastStepOf(version)), purgedSteps.stream().mapToInt(step -> step - 1))
+                .filter(step -> steps.get(step).table().version() == version);
     }
 
     /** Each state from a step until now. */
@@ -200,6 +211,10 @@ final class Ledger {
         return after < lastPurged().version()
                 || after < now().version()
                         && isOlderThanHistory(stepOf(after + 1).sinceMillis());
+    }
+
+    boolean mayHaveIdled(long sinceMillis) {
+        return cluster.world.nowMillis() - sinceMillis >= cluster.settings.uploadIdleMillis();
     }
 
     boolean isOlderThanHistory(long sinceMillis) {
@@ -351,6 +366,13 @@ final class Ledger {
                 && !Boolean.TRUE.equals(ask.rule().allowShrink())
                 && gates.refuseRemovals(previous.without(leftOut), guarded)) {
             verdict.must().add(ErrorCode.TOO_MANY_REMOVED);
+        }
+        if (ask.isReplace()
+                && !options.reviews()
+                && !Boolean.TRUE.equals(ask.rule().allowLargeChange())
+                && gates.refuseChanges(
+                        (merges > 0 ? previous : steps.get(step).table()).without(leftOut), renames, guarded)) {
+            verdict.must().add(ErrorCode.TOO_MANY_CHANGED);
         }
         if (replaced.meeting.mayConflict()) {
             (replaced.meeting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);

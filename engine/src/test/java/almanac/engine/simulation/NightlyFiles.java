@@ -62,7 +62,8 @@ final class NightlyFiles {
                         null,
                         RuleOptions.Mode.MERGE,
                         Csv.DELETE_COLUMN)
-                : dice.chance(0.15) ? RuleOptions.UNSTATED.overwritingMerges() : null;
+                : work.maybeReviewed(
+                        dice.chance(0.15) ? RuleOptions.UNSTATED.overwritingMerges() : RuleOptions.UNSTATED);
         UploadOptions options = new UploadOptions(
                 null,
                 null,

@@ -42,6 +42,7 @@ final class Purger {
             holdCopyBack();
         }
         Caller caller = new Caller("admin", work.uniqueKey());
+        ledger.isBeingPurged = true;
         work.client.once(
                 "purge",
                 cluster.with(Role.BUILD),

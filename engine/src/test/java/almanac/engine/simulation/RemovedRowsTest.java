@@ -117,7 +117,7 @@ class RemovedRowsTest {
 
     private static void guarded(Scene scene, int rows, double percent) {
         scene.replace("", file(rows, OLD));
-        EditPolicy policy = new EditPolicy(null, null, null, percent, null, null, null);
+        EditPolicy policy = new EditPolicy(null, null, null, percent, null, null, null, null);
         scene.call(engine -> engine.tables().configure(TABLE, new Caller("", "guard"), null, null, policy));
         scene.outside.sleep(200);
     }

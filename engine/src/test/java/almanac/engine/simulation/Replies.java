@@ -49,23 +49,39 @@ final class Replies {
             assertThat(ask.commits.contains(result.version()))
                     .as("whether %s has the version that it was told", ask)
                     .isEqualTo(ask.makesVersion(result));
-        } else if (ask.isDryRun()) {
-            assertThat(ledger.judge(ask, opening, ledger.lastStepOf(result.version())))
-                    .anySatisfy(verdict -> {
-                        assertThat(verdict.must())
-                                .as("what stands against the dry run %s", ask)
-                                .isEmpty();
-                        verdict.replaced().check(result);
-                        verdict.replaced().check(result.preview());
-                    });
+        } else if (ask.isDryRun() || result.inReview()) {
+            assertThat(result.inReview()).isEqualTo(ask.options().reviews());
+            assertThat(verdicts(ask, result.upload(), result.version())).anySatisfy(verdict -> {
+                assertThat(verdict.must())
+                        .as("what stands against the dry run %s", ask)
+                        .isEmpty();
+                verdict.replaced().check(result);
+                verdict.replaced().check(result.preview());
+            });
         } else {
             assertThat(ask.commits).as("the versions of %s", ask).contains(result.version());
             ledger.stepOf(result.version()).replaced().check(result);
         }
     }
 
+    /** Of an upload that would be committed onto a version. */
+    List<Ledger.Verdict> verdicts(Ask ask, long upload, long version) {
+        return ask.openings.stream()
+                .filter(opening -> opening.upload() == upload)
+                .flatMap(opening -> ask.ledger
+                        .stepsOf(version)
+                        .boxed()
+                        .flatMap(step -> ask.ledger.judge(ask, opening, step).stream()))
+                .toList();
+    }
+
     /** A refusal that is the outcome of the request's key. */
     void refused(Ask ask, ErrorCode code) {
+        if (code == ErrorCode.UPLOAD_CLOSED) {
+            assertThat(ask.options().reviews())
+                    .as("only a review outlasts its request: %s", ask)
+                    .isTrue();
+        }
         checkJustified(ask, code);
         if (code != ErrorCode.IDEMPOTENCY_KEY_REUSED && !ask.isDryRun()) {
             auditor.settle(ask, code.code());
@@ -113,6 +129,11 @@ final class Replies {
 
     private boolean isJustifiedForUpload(Ask ask, ErrorCode code) {
         Ledger ledger = ask.ledger;
+        if (code == ErrorCode.UPLOAD_CLOSED) {
+            return ask.binding.isAborted
+                    || ledger.mayHaveIdled(ask.binding.sinceMillis)
+                    || (ask.options().reviews() && ledger.isBeingPurged);
+        }
         if (code == ErrorCode.TOO_LARGE) {
             return ask.attempts > MAX_ATTEMPTS;
         }

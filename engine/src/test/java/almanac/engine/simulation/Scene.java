@@ -437,7 +437,9 @@ final class Scene {
                         given.get("delete_column"),
                         given.get("source"),
                         given.get("if_source"),
-                        given.containsKey("overwrite_merges") ? Boolean.TRUE : null),
+                        given.containsKey("overwrite_merges") ? Boolean.TRUE : null,
+                        given.containsKey("review") ? Boolean.TRUE : null,
+                        given.containsKey("allow_large_change") ? Boolean.TRUE : null),
                 given.containsKey("key") ? StoryKeys.current().choice(given.get("key")) : null,
                 null);
     }

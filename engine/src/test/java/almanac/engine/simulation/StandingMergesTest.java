@@ -234,14 +234,14 @@ class StandingMergesTest {
             play(form, story -> {
                 Scene scene = story.scene;
                 scene.replace("", file(120, "1"));
-                story.configure(new EditPolicy(null, null, null, 10.0, null, null, null));
+                story.configure(new EditPolicy(null, null, null, 10.0, null, null, null, null));
                 scene.replace(MERGE, keys("extra", 200));
 
                 assertThat(scene.replace("", file(108, "2")).mergedRows().kept())
                         .isEqualTo(200);
                 assertRefused(ErrorCode.TOO_MANY_REMOVED, () -> scene.replace("", file(97, "2")));
                 assertRefused(ErrorCode.TOO_FEW_ROWS, () -> scene.replace("overwrite_merges=true", file(108, "2")));
-                story.configure(new EditPolicy(null, null, null, 100.0, null, null, null));
+                story.configure(new EditPolicy(null, null, null, 100.0, null, null, null, null));
                 assertRefused(ErrorCode.TOO_FEW_ROWS, () -> scene.replace("", keys("extra", 200)));
 
                 Scene.OpenUpload open = scene.open("", file(108, "3"));

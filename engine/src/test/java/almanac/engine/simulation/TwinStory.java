@@ -10,6 +10,7 @@ import almanac.engine.core.ColumnRule;
 import almanac.engine.core.ColumnRules;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Encoding;
+import almanac.engine.core.Role;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.ManyEdits;
@@ -236,7 +237,8 @@ final class TwinStory {
                 dice.oneOf(100.0, 100.0, 100.0, 40.0, 5.0),
                 anyRules(),
                 dice.oneOf(EditPolicy.NEVER, anyExpiry()),
-                Twin.STEP_HOURS * dice.oneOf(0.0, 0.5, 1.5, 2.5));
+                Twin.STEP_HOURS * dice.oneOf(0.0, 0.5, 1.5, 2.5),
+                dice.oneOf(EditPolicy.ANY_CHANGE, EditPolicy.ANY_CHANGE, EditPolicy.ANY_CHANGE, 8.0, 50.0));
         mayHaveOwnOnClash |= policy.onClash() != null;
         twin.write(
                 "configure " + policy,
@@ -367,6 +369,8 @@ final class TwinStory {
     /** In one request, or in parts with edits meanwhile. */
     private void upload(String kind, TwinFile file, String chosen) {
         String query = "key=" + TwinFile.KEY + chosen
+                + option(kind.equals("replace") && !chosen.contains("dry_run") ? 0.25 : 0, "review=true")
+                + option(0.2, "allow_large_change=true")
                 + option(0.05, "expect_rows=" + (file.rows().size() + dice.below(2)));
         UploadOptions options = Scene.options(query);
         Csv whole = new Csv(file.header(), file.lines(dice), dice.chance(0.02), dice.chance(0.05));
@@ -452,7 +456,9 @@ final class TwinStory {
             if (result.first() != null) {
                 twin.client.tally.merge("repeats", 1, Integer::sum);
             }
-            if (result.preview() == null) {
+            if (result.inReview()) {
+                review(result.upload());
+            } else if (result.preview() == null) {
                 uploads.add(result);
                 if (what.startsWith("replace")
                         && !what.contains("on_clash")
@@ -463,6 +469,49 @@ final class TwinStory {
             }
         }
         return result != null;
+    }
+
+    /** Decides on an upload in review, at once or some steps later. */
+    private void review(long upload) {
+        Runnable decide = () -> {
+            lookAt(upload);
+            if (dice.chance(0.85)) {
+                commit("approve", (engine, caller) -> engine.builder().reviews().approve(TABLE, caller, upload));
+            } else {
+                twin.write(
+                        "reject",
+                        (engine, caller) -> engine.builder().parts().abort(TABLE, caller, upload),
+                        Outcome.Ended::state);
+            }
+        };
+        while (dice.chance(0.5)) {
+            lookAt(upload);
+            dice.<Runnable>oneOf(this::edit, this::edit, this::merge).run();
+        }
+        if (dice.chance(0.4) && open.size() < 3) {
+            open.add(decide);
+        } else {
+            decide.run();
+        }
+    }
+
+    private void lookAt(long upload) {
+        List<Machine> builders = twin.cluster.with(Role.BUILD);
+        twin.read(
+                "review-lookup",
+                builders,
+                engine -> Readers.charged(
+                        engine, charge -> engine.builder().reviews().lookup(TABLE, "", upload, keys, charge)),
+                found -> found.rows().stream().map(Model::fold).toList());
+        twin.read(
+                "review-export",
+                builders,
+                engine -> {
+                    Export export = new Export(twin.cluster.outside, 0);
+                    export.readReview(engine, TABLE, upload);
+                    return export;
+                },
+                Scene::lines);
     }
 
     private static Object shown(UploadResult result) {

@@ -37,7 +37,9 @@ class TwinsTest {
                         },
                         "kept merged rows",
                         "overwritten merged rows",
-                        "superseded merged rows");
+                        "superseded merged rows",
+                        "review-lookup ok",
+                        "approve ok");
         if (Seeds.areChosen()) {
             System.out.println("The twins met " + tally);
         } else {

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
+import almanac.engine.catalog.Ids;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
@@ -10,6 +11,7 @@ import almanac.engine.core.Page;
 import almanac.engine.core.Role;
 import almanac.engine.port.Body;
 import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.upload.UploadLog;
@@ -53,6 +55,12 @@ final class Uploader {
                         : dice.chance(0.2) ? work.anyChangedExport(ledger) : work.anyUpload(ledger);
         Ask ask = work.auditor.ask(ledger, replace);
         UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
+        if (result != null && result.inReview()) {
+            if (dice.chance(0.3)) {
+                checkReport(ask, result);
+            }
+            result = new Reviewer(work, ask, result.upload()).decide();
+        }
         if (result != null && dice.chance(0.5)) {
             checkReport(ask, result);
         }
@@ -197,6 +205,10 @@ final class Uploader {
             return rows;
         };
         client.once("report " + ask.caller.token(), builders, read, reply -> {
+            // The report of a review lasts only as long as that.
+            if (result.inReview() && (reply.refusal() != null || !isInReview(result))) {
+                return;
+            }
             if (reply.refusal() != null) {
                 assertThat(ask.ledger.isOlderThanHistory(ask.binding.sinceMillis)
                                 || !work.auditor.isRemembered(ask.binding)
@@ -222,10 +234,15 @@ final class Uploader {
                     .as("the listed merged rows of %s", ask)
                     .isEqualTo(List.of(
                             result.mergedRows().kept(), result.mergedRows().overwritten()));
-            if (!ask.isDryRun()) {
+            if (result.preview() == null) {
                 reply.value().forEach(row -> checkListed(ask.ledger.stepOf(result.version()), row));
             }
         });
+    }
+
+    private boolean isInReview(UploadResult result) {
+        Upload upload = work.cluster.pointers.get(Upload.FAMILY, Ids.text(result.upload()));
+        return upload != null && upload.progress().state() == Upload.State.IN_REVIEW;
     }
 
     private static void checkListed(Ledger.Step step, UploadLog.ReportedRow row) {
@@ -255,7 +272,7 @@ final class Uploader {
     private final class InParts {
         private final Ask ask;
         private final long id;
-        private boolean aborting;
+
         private String end;
 
         InParts(Ask ask, long id) {
@@ -320,7 +337,7 @@ final class Uploader {
         }
 
         void abort() {
-            aborting = true;
+            ask.binding.isAborted = true;
             client.once(
                     "abort " + ask.caller.token(),
                     builders,
@@ -364,12 +381,11 @@ final class Uploader {
             }
             if (result != null) {
                 work.replies.uploaded(ask, result);
-            } else if (refusal == ErrorCode.UPLOAD_CLOSED) {
-                assertThat(aborting || isOlderThan(ask.binding.sinceMillis, work.cluster.settings.uploadIdleMillis()))
-                        .as("a reason to abort %s", ask)
-                        .isTrue();
             } else {
                 work.replies.checkJustified(ask, refusal);
+            }
+            if (result != null && result.inReview()) {
+                return;
             }
             String outcome = result != null ? "version " + result.version() : refusal.code();
             assertThat(outcome).as("the end of %s", ask).isEqualTo(Objects.requireNonNullElse(end, outcome));

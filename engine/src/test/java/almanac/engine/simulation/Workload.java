@@ -154,12 +154,14 @@ final class Workload {
         }
         boolean namesKey = dice.chance(0.3);
         RuleOptions rule = anyRule(rows, renames);
+        RuleOptions asked = dice.chance(0.2) ? rule.overwritingMerges() : rule;
+        boolean isDry = dice.chance(0.12);
         UploadOptions options = new UploadOptions(
                 namesKey ? shape.key() : null,
                 dice.chance(0.2) ? anyBase(table) : null,
                 dice.oneOf(null, null, null, false, false, true),
                 dice.oneOf(null, null, null, false, true),
-                dice.chance(0.12),
+                isDry,
                 dice.chance(0.9),
                 dice.oneOf(Duplicates.values()),
                 dice.chance(0.3),
@@ -167,7 +169,7 @@ final class Workload {
                 null,
                 null,
                 null,
-                dice.chance(0.2) ? rule.overwritingMerges() : rule,
+                isDry ? asked : maybeReviewed(asked),
                 keyOf(shape, namesKey),
                 null);
         List<String> header = namesKey ? dice.shuffled(headerFor(shape)) : headerFor(shape);
@@ -175,6 +177,10 @@ final class Workload {
                 options,
                 shape.key(),
                 new ArrayList<>(List.of(new Csv(header, dice.shuffled(rows), dice.chance(0.03), dice.chance(0.15)))));
+    }
+
+    RuleOptions maybeReviewed(RuleOptions ofReplace) {
+        return dice.chance(0.25) ? ofReplace.reviewed() : ofReplace;
     }
 
     /** Some keys, with the previous file's rows, the table's or new ones. */

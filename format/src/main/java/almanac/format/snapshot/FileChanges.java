@@ -15,6 +15,10 @@ public record FileChanges(long added, long changed, long removed) {
                         before == null ? 1 : 0, before != null && after != null ? 1 : 0, after == null ? 1 : 0);
     }
 
+    public long total() {
+        return added + changed + removed;
+    }
+
     public FileChanges minus(FileChanges other) {
         return new FileChanges(added - other.added, changed - other.changed, removed - other.removed);
     }

@@ -4,6 +4,7 @@ import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
 import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
+import almanac.engine.node.Node;
 import almanac.format.cells.Schema;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ExportStream implements Reads.Output, AutoCloseable {
     private final Exchange exchange;
     private final TableName table;
+    private final @Nullable String upload;
     private final ExportFormat format;
     private final ExportSelection selection;
     private final @Nullable String codingName;
@@ -32,7 +34,9 @@ final class ExportStream implements Reads.Output, AutoCloseable {
     private volatile long version;
     private volatile byte[] header = {};
 
-    ExportStream(Exchange exchange, TableName table, @Nullable Identity cluster) {
+    /** {@code upload} is the one in review whose rows these are, if any. */
+    ExportStream(Exchange exchange, TableName table, @Nullable String upload, @Nullable Identity cluster) {
+        this.upload = upload;
         this.exchange = exchange;
         this.table = table;
         format = ExportFormat.of(exchange);
@@ -45,7 +49,7 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         choices = Cbor.fingerprint(Arrays.asList(
                 cluster == null ? null : cluster.cluster(),
                 cluster == null ? null : cluster.line(),
-                table.toString(),
+                upload == null ? table.toString() : table + "/" + upload,
                 format.extension(),
                 exchange.options().flag("spreadsheet", false),
                 selection));
@@ -78,13 +82,26 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         return send(() -> coded(format.next(formatted), false));
     }
 
+    /** Sends what a task writes to it. */
+    CompletableFuture<Reply> from(Node node, Runnable writeRows) {
+        return exchange.capacity
+                .run(() -> {
+                    try (ExportStream _ = this) {
+                        writeRows.run();
+                        node.await(finish());
+                        return this;
+                    }
+                })
+                .thenApplyAsync(ExportStream::end, exchange::onLoop);
+    }
+
     /** Sends what follows the last row. */
-    CompletableFuture<?> finish() {
+    private CompletableFuture<?> finish() {
         return wantsBody && !isHeld() ? send(() -> coded(format.end(), true)) : CompletableFuture.completedFuture(null);
     }
 
     /** On the event loop, once all rows are written. */
-    Reply end() {
+    private Reply end() {
         if (!exchange.request.response().closed()) {
             response().end();
         }
@@ -134,9 +151,9 @@ final class ExportStream implements Reads.Output, AutoCloseable {
         if (!response.headWritten()) {
             // The head tells the version.
             exchange.requireToken();
-            // A part of a table must not pass for an export that can be saved back.
-            String fileName = table.table() + (selection.isWhole() ? "" : ".selection") + ".v" + version + "."
-                    + format.extension();
+            // A part of a table, or an upload in review, must not pass for an export that can be saved back.
+            String fileName = table.table() + (selection.isWhole() ? "" : ".selection")
+                    + (upload == null ? ".v" + version : ".review-" + upload) + "." + format.extension();
             // The tag is weak, since one version's rows may come in another order.
             exchange.startReply(isHeld() ? 304 : 200, format.contentType())
                     .putHeader("Almanac-Version", Long.toString(version))

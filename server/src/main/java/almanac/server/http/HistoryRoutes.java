@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryRoutes {
     private static final long MAX_POLL_MILLIS = 30_000;
     private static final int MAX_STORE_KEYS = 100;
-    private static final String EXPORT = "/export";
+    static final String EXPORT = "/export";
 
     private final Engine engine;
 
@@ -54,7 +54,7 @@ final class HistoryRoutes {
 
     /** HTTP/1.0 ends a stream by closing the connection, so half an export would look like all of it. */
     static void refuseUnframedExport(Route route, HttpServerRequest request) {
-        if (request.version() == HttpVersion.HTTP_1_0 && route.path().equals(Route.TABLE + EXPORT)) {
+        if (request.version() == HttpVersion.HTTP_1_0 && route.path().endsWith(EXPORT)) {
             throw ErrorCode.INVALID_REQUEST.because("An export needs HTTP/1.1 or later, which shows whether it arrived"
                     + " whole. Use that, and in any proxy on the way (nginx: proxy_http_version 1.1).");
         }
@@ -225,16 +225,8 @@ final class HistoryRoutes {
         TableName table = exchange.table();
         Long version = exchange.options().number("version");
         ExportStream stream =
-                new ExportStream(exchange, table, engine.node().catalog().get(Identity.FAMILY, ""));
-        return exchange.capacity
-                .run(() -> {
-                    try (stream) {
-                        engine.reads().export(table, version, stream, exchange.charge());
-                        engine.node().await(stream.finish());
-                        return stream;
-                    }
-                })
-                .thenApplyAsync(ExportStream::end, exchange::onLoop);
+                new ExportStream(exchange, table, null, engine.node().catalog().get(Identity.FAMILY, ""));
+        return stream.from(engine.node(), () -> engine.reads().export(table, version, stream, exchange.charge()));
     }
 
     private Map<String, Object> commit(Reads.Committed committed) {

@@ -88,6 +88,7 @@ public final class HttpApi {
                         new EditRoutes(roster, engine).routes(),
                         withWholeMap(new TableRoutes(roster, engine).routes()),
                         new UploadRoutes(roster, engine).routes(),
+                        new ReviewRoutes(engine).routes(),
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),
                         withWholeMap(new QuotaRoutes(engine).routes()),

@@ -58,7 +58,11 @@ record Route(
 
     /** Whether it changes nothing. Lookups do so by POST. */
     boolean isRead() {
-        return method.equals(HttpMethod.GET) || guard == Guard.READ || (guard == Guard.ANY_TOKEN && !isEdit());
+        return method.equals(HttpMethod.GET)
+                || method.equals(HttpMethod.HEAD)
+                || path.endsWith("/lookup")
+                || guard == Guard.READ
+                || (guard == Guard.ANY_TOKEN && !isEdit());
     }
 
     /** Whether it edits rows, and is no upload. */

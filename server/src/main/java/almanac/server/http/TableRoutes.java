@@ -136,6 +136,7 @@ final class TableRoutes {
                         "merge_hours",
                         "allow_shrink",
                         "max_removed_percent",
+                        "max_changed_percent",
                         "rules",
                         "deletions_expire_in"),
                 body -> {
@@ -151,7 +152,10 @@ final class TableRoutes {
                             body.isNull("deletions_expire_in")
                                     ? Long.valueOf(EditPolicy.NEVER)
                                     : EditRoutes.secondsOrNever(body, "deletions_expire_in"),
-                            body.decimal("merge_hours"));
+                            body.decimal("merge_hours"),
+                            body.isNull("max_changed_percent")
+                                    ? Double.valueOf(EditPolicy.ANY_CHANGE)
+                                    : body.decimal("max_changed_percent"));
                     return exchange.run(
                             () -> engine.tables()
                                     .configure(
@@ -285,6 +289,8 @@ final class TableRoutes {
         settings.put("allow_shrink", policy.allowsShrink());
         double percent = policy.effectiveMaxRemovedPercent();
         settings.put("max_removed_percent", percent < EditPolicy.ANY_PERCENT ? plain(percent) : null);
+        Double changeLimit = policy.changeLimit();
+        settings.put("max_changed_percent", changeLimit == null ? null : plain(changeLimit));
         long seconds = policy.effectiveDeletionsExpireIn();
         settings.put("deletions_expire_in", seconds == EditPolicy.NEVER ? null : seconds);
         settings.put("rules", RuleFields.write(policy.effectiveRules()));

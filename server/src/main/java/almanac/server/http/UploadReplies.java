@@ -75,7 +75,7 @@ final class UploadReplies {
         putChanges(result.changes(), reply);
         Preview preview = result.preview();
         if (preview != null) {
-            reply.put("dry_run", true);
+            reply.putAll(result.inReview() ? fields("state", "in_review") : fields("dry_run", true));
             reply.put("added", preview.added());
             reply.put("changed", preview.changed());
             reply.put("removed", preview.removed());

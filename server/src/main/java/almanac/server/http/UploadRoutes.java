@@ -15,12 +15,15 @@ import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.port.DigestKind;
 import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.EditRights;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.RuleOptions;
+import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadOptions;
 import almanac.engine.protocol.UploadResult;
+import almanac.engine.tenant.Grant;
 import almanac.engine.upload.LastFiles;
-import almanac.engine.upload.UploadList;
+import almanac.engine.upload.UploadStatus;
 import almanac.format.rule.Terms;
 import almanac.readers.csv.CutPlan;
 import almanac.readers.options.CsvOptions;
@@ -44,7 +47,7 @@ final class UploadRoutes {
 
     static final String BYTES_HEADER = "Almanac-Upload-Bytes";
 
-    private static final String UPLOAD = Route.TABLE + "/uploads/{upload}";
+    static final String UPLOAD = Route.TABLE + "/uploads/{upload}";
     private static final String[] OPTIONS = {
         "key",
         "match",
@@ -54,12 +57,14 @@ final class UploadRoutes {
         "overwrite_merges",
         Route.ABANDON_HISTORY,
         "dry_run",
+        "review",
         "create",
         "duplicates",
         "allow_empty",
         "allow_schema_change",
         "on_clash",
         "allow_shrink",
+        "allow_large_change",
         "expect_rows",
         "source",
         "if_source",
@@ -285,14 +290,36 @@ final class UploadRoutes {
     private CompletableFuture<Reply> list(Exchange exchange) {
         TableName table = exchange.table();
         return exchange.run(
-                () -> UploadList.of(engine.node(), table, exchange.charge()),
+                () -> builder().log().list(table, exchange.charge()),
                 uploads -> UploadReplies.list(uploads, engine.tokens()));
     }
 
     private CompletableFuture<Reply> status(Exchange exchange) {
         TableName table = exchange.table();
         long upload = id(exchange);
-        return exchange.run(() -> builder().log().status(table, upload), UploadReplies::status);
+        return exchange.run(
+                () -> {
+                    UploadStatus status = builder().log().status(table, upload);
+                    return status.state() == Upload.State.IN_REVIEW && !maySeeRows(exchange)
+                            ? status.withoutRows()
+                            : status;
+                },
+                UploadReplies::status);
+    }
+
+    private boolean maySeeRows(Exchange exchange) {
+        try {
+            requireRightToOpen(exchange);
+            return true;
+        } catch (AlmanacException _) {
+            return false;
+        }
+    }
+
+    /** The rows of an upload in review are not the table's yet. */
+    private void requireRightToOpen(Exchange exchange) {
+        exchange.grant().require(exchange.table().tenant(), Grant.Access.EDIT);
+        EditRights.admit(engine.node(), exchange.grant().credential(), exchange.table(), id(exchange));
     }
 
     private CompletableFuture<Reply> abort(Exchange exchange) {
@@ -308,7 +335,13 @@ final class UploadRoutes {
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.capacity
-                .run(() -> builder().log().report(table, upload, cursor, limit, exchange.charge()))
+                .run(() -> {
+                    UploadStatus status = builder().log().status(table, upload);
+                    if (status.state() == Upload.State.IN_REVIEW) {
+                        requireRightToOpen(exchange);
+                    }
+                    return builder().log().report(table, status, cursor, limit, exchange.charge());
+                })
                 .thenComposeAsync(
                         page -> SlicedReply.page(
                                 exchange, Reply.fields(), "edits", UploadReplies.edits(page), edit -> edit),
@@ -350,7 +383,7 @@ final class UploadRoutes {
         return (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
     }
 
-    private static long id(Exchange exchange) {
+    static long id(Exchange exchange) {
         return Ids.parse(exchange.path("{upload}"));
     }
 
@@ -391,7 +424,9 @@ final class UploadRoutes {
                 given.text("delete_column"),
                 given.text("source"),
                 given.text("if_source"),
-                given.flag("overwrite_merges", false) ? true : null);
+                given.flag("overwrite_merges", false) ? true : null,
+                given.flag("review", false) ? true : null,
+                given.flag("allow_large_change", false) ? true : null);
         return rule.equals(RuleOptions.UNSTATED) ? null : rule;
     }
 

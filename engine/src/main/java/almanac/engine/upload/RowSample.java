@@ -18,13 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
- * Bounds how many keys a whole file has that the table's last one lacks, by looking up rows that are drawn at random. The draws
+ * Bounds how many of a whole file's keys are of some kind, such as those that the table's last one lacks, by looking up rows that are drawn at random. The draws
  * are independent of the file, so no order or choice of its rows can mislead them. Tasks only.
  */
-record AddedKeys(Node node, TableName name, Table table, FileLayer file) {
+record RowSample(Node node, TableName name, Table table, FileLayer file) {
     /** The first shows that 1% is under 5%, and the last that it is under 1.25%. */
     private static final int[] SAMPLE_ROWS = {2 << 10, 16 << 10, 128 << 10};
 
@@ -34,15 +35,19 @@ record AddedKeys(Node node, TableName name, Table table, FileLayer file) {
     private static final int HEAP_BYTES_PER_KEY = 120;
     private static final int FILES_AT_ONCE = 16;
 
-    /** False if there are more, or too nearly so many to tell. */
-    boolean areSurelyAtMost(long most) {
+    boolean addsSurelyAtMost(long most) {
+        return hasSurelyAtMost(most, keys -> keys.lackingIn(table.base().file()));
+    }
+
+    /** False if more keys would be picked, or too nearly so many to tell. */
+    boolean hasSurelyAtMost(long most, UnaryOperator<SomeKeys> pick) {
         if (most <= 0 || most >= file.rows() || !file.hasRowFiles()) {
             return most >= file.rows();
         }
         double limit = (double) most / file.rowSet().rows();
         for (int rows : SAMPLE_ROWS) {
             if (rows * divergence(0, limit) >= LOG_ODDS) {
-                double share = (double) addedAmong(rows) / rows;
+                double share = (double) pickedAmong(rows, pick) / rows;
                 if (rows * divergence(share, limit) >= LOG_ODDS) {
                     return share < limit;
                 }
@@ -57,7 +62,7 @@ record AddedKeys(Node node, TableName name, Table table, FileLayer file) {
                 + (seen == 1 ? 0 : (1 - seen) * Math.log((1 - seen) / (1 - share)));
     }
 
-    private long addedAmong(int rows) {
+    private long pickedAmong(int rows, UnaryOperator<SomeKeys> pick) {
         long keyBytes = Math.min(
                 Limits.KEY_BYTES, file.rowSet().recordBytes() / file.rowSet().rows());
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
@@ -66,10 +71,9 @@ record AddedKeys(Node node, TableName name, Table table, FileLayer file) {
             List<Key> drawn = draw(rows);
             List<Key> sorted =
                     node.compute(() -> drawn.stream().sorted().distinct().toList());
-            SomeKeys added = new SomeKeys(node, name, table, reader, Lane.BULK, Slice.ALL, sorted)
-                    .lackingIn(table.base().file());
+            SomeKeys picked = pick.apply(new SomeKeys(node, name, table, reader, Lane.BULK, Slice.ALL, sorted));
             return node.compute(() ->
-                    drawn.stream().filter(Set.copyOf(added.list())::contains).count());
+                    drawn.stream().filter(Set.copyOf(picked.list())::contains).count());
         });
     }
 

@@ -1,0 +1,83 @@
+// A file that waits for a person's decision.
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import {
+  button,
+  cluster,
+  colleagueSets,
+  dropWholeFile,
+  HOSTS,
+  name,
+  openTable,
+  page,
+  press,
+  see,
+  storedRows,
+  tab,
+  table,
+  visit,
+  writeToken,
+} from "./browser.js";
+
+const NEXT = "host,team,tier\nweb-1,core,tin\nweb-2,core,silver\nweb-4,search,gold\n";
+
+export function reviews() {
+  const review = () => page.getByRole("region", { name: "Upload in review" });
+  const lookUp = async (/** @type {string} */ key) => {
+    await page.getByLabel("Look up a key").fill(key);
+    await press("Enter");
+  };
+
+  it("shows what a job's file would change, looks up keys in it, and approves it", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await colleagueSets("web-2", { tier: "trial" });
+    await visit(`#/tenants/acme/${name}/upload`, writeToken);
+    for (const count of ["1 added", "1 changed", "1 removed"]) await review().getByText(count).waitFor();
+    await lookUp("web-2");
+    await review()
+      .getByRole("row", { name: /unchanged.*web-2.*trial/ })
+      .waitFor();
+    await lookUp("web-9");
+    await see("No row has the key “web-9”");
+    assert.equal((await storedRows())[0], "web-1,core,gold");
+
+    await button("Approve").click();
+    await button("Make it live").click();
+    await review().waitFor({ state: "detached" });
+    assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,core,trial", "web-4,search,gold"]);
+  });
+
+  it("offers a review for a file that changes too much, and rejects it", async () => {
+    await openTable();
+    await tab("Settings");
+    await page.getByLabel("Most rows that a file may change without a review").fill("50");
+    await button("Save").click();
+    await see("Settings saved");
+    await dropWholeFile("hosts.csv", NEXT);
+    await see("The upload stopped");
+    await button("Send for review").click();
+    await button("Reject").click();
+    await button("Reject it").click();
+    await review().waitFor({ state: "detached" });
+    assert.equal((await cluster.call("GET", `${table}/uploads`)).uploads[0].state, "aborted");
+    assert.equal((await storedRows())[0], "web-1,core,gold");
+  });
+
+  it("says why an approval came too late", async () => {
+    await cluster.call("POST", `${table}/replace?review=true`, NEXT);
+    await visit(`#/tenants/acme/${name}/upload`, writeToken);
+    await lookUp("web-4");
+    await review()
+      .getByRole("row", { name: /added.*web-4/ })
+      .nth(1)
+      .waitFor();
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await button("Approve").click();
+    await button("Make it live").click();
+    await see("The table was replaced");
+    await button("Cancel").click();
+    await review().waitFor({ state: "detached" });
+  });
+}
