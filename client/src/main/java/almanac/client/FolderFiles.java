@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a {@link LocalFolder}. Each is a series of blocks: a length, the bytes, and a checksum of those and of whose file it is.
- * Nothing is synced, since whatever is damaged or missing is fetched again. One thread at a time.
+ * A table's file is not synced, since one that is damaged or missing is fetched again. The index is, since its loss would be that of
+ * all tables, and so are deletions, since erased rows must not come back. One thread at a time.
  *
  * <p>The <em>index</em> says whose the folder is, and lists the tables with their versions and ages. A table's file has, for each saved
  * version, a head and then the segments that changed. It is written anew once it has twice the table's size.
@@ -103,10 +105,21 @@ final class FolderFiles {
             out.number(tenant.listing().isComplete() ? 1 : 0);
             out.number(tenant.asOfMillis());
         }
-        replace(folder.resolve(INDEX), file -> {
-            writeBlock(out.toBytes(), owner, file);
-            return true;
-        });
+        replace(
+                folder.resolve(INDEX),
+                /* isSynced= */ true,
+                file -> {
+                    writeBlock(out.toBytes(), owner, file);
+                    return true;
+                });
+    }
+
+    /** Makes the deletions so far outlast a loss of power. */
+    void syncNames() throws IOException {
+        // Windows opens no folder, and needs no such call.
+        if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            sync(folder, StandardOpenOption.READ);
+        }
     }
 
     /** Null unless its file has that very version, whole, in at most so many bytes. A later one may follow, which is cut off. */
@@ -149,7 +162,7 @@ final class FolderFiles {
         }
         BitSet all = new BitSet();
         all.set(0, image.segments.length);
-        return replace(file, out -> writeVersion(image, all, seal, isWanted, out));
+        return replace(file, /* isSynced= */ false, out -> writeVersion(image, all, seal, isWanted, out));
     }
 
     private static boolean writeVersion(
@@ -171,7 +184,7 @@ final class FolderFiles {
             if (!isWanted.getAsBoolean()) {
                 return false;
             }
-            writeBlock(image.segments[index], seal + image.version + " " + index, out);
+            writeBlock(image.segments[index], sealOf(seal, image.version, image.seed, index), out);
         }
         return true;
     }
@@ -194,7 +207,7 @@ final class FolderFiles {
         long bytes = before == null ? 0 : before.segmentBytes();
         for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
             bytes -= before == null ? 0 : segments[index].length;
-            segments[index] = readBlock(in, seal + version + " " + index, size).bytes;
+            segments[index] = readBlock(in, sealOf(seal, version, seed, index), size).bytes;
             bytes += segments[index].length;
             if (bytes + LocalImage.overheadOf(shape, count) > mostBytes) {
                 return null;
@@ -208,12 +221,15 @@ final class FolderFiles {
     }
 
     /** A temporary file is for its owner alone. */
-    private boolean replace(Path file, Writing writing) throws IOException {
+    private boolean replace(Path file, boolean isSynced, Writing writing) throws IOException {
         Path temporary = Files.createTempFile(folder, "", TEMPORARY);
         try {
             boolean isWhole;
             try (DataOutputStream out = buffered(Files.newOutputStream(temporary))) {
                 isWhole = writing.to(out);
+            }
+            if (isSynced) {
+                sync(temporary, StandardOpenOption.WRITE);
             }
             if (isWhole) {
                 Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
@@ -222,6 +238,17 @@ final class FolderFiles {
         } finally {
             Files.deleteIfExists(temporary);
         }
+    }
+
+    private static void sync(Path path, StandardOpenOption access) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, access)) {
+            channel.force(true);
+        }
+    }
+
+    /** With the seed, since a table that is fetched again has other segments at the same version. */
+    private static String sealOf(String tableSeal, long version, long seed, int segment) {
+        return tableSeal + version + " " + seed + " " + segment;
     }
 
     private static void writeBlock(byte[] bytes, String seal, DataOutputStream out) throws IOException {

@@ -64,6 +64,9 @@ final class LocalFolder {
     /** The version that each table's file ends with. One that isn't here is written whole. */
     private final Map<TableName, Long> versions = new HashMap<>();
 
+    /** Those whose files have yet to be deleted for good. */
+    private final Set<TableName> erased = new HashSet<>();
+
     private boolean hasWarned;
 
     /** With a null folder it does nothing. */
@@ -184,9 +187,13 @@ final class LocalFolder {
         if (held == null) {
             return;
         }
+        attempt(this::deleteErased);
         IOException failure = null;
         for (Saving saving = tables.poll(); saving != null; saving = tables.poll()) {
-            deleteErased();
+            if (!toDelete.isEmpty()) {
+                // It may not end the loop: a table that was passed over would later be added to, without these changes.
+                attempt(this::deleteErased);
+            }
             try {
                 if (write(held.files(), index.identity(), saving)) {
                     index.tables()
@@ -220,12 +227,32 @@ final class LocalFolder {
         return isWritten;
     }
 
+    /** What it can't delete is tried again at the next save. */
     private void deleteErased() throws IOException {
         for (TableName table = toDelete.poll(); table != null; table = toDelete.poll()) {
             versions.remove(table);
-            if (lock != null) {
-                Files.deleteIfExists(lock.files().fileOf(table));
+            erased.add(table);
+        }
+        IOException failure = null;
+        Lock held = lock;
+        if (held == null || erased.isEmpty()) {
+            erased.clear();
+            return;
+        }
+        List<TableName> deleted = new ArrayList<>();
+        for (TableName table : erased) {
+            try {
+                Files.deleteIfExists(held.files().fileOf(table));
+                versions.remove(table);
+                deleted.add(table);
+            } catch (IOException e) {
+                failure = e;
             }
+        }
+        held.files().syncNames();
+        deleted.forEach(erased::remove);
+        if (failure != null) {
+            throw failure;
         }
     }
 
@@ -279,6 +306,7 @@ final class LocalFolder {
                 }
             }
         }
+        lock.files().syncNames();
     }
 
     private interface Work {

@@ -6,6 +6,7 @@ import static almanac.cli.LocalReads.await;
 import static almanac.cli.LocalReads.awaitLocal;
 import static almanac.cli.LocalReads.codeOf;
 import static almanac.cli.LocalReads.holds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import almanac.client.Table;
 import almanac.client.TableName;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -279,6 +281,32 @@ class LocalTablesTest extends ApiContract {
         Installation.await("all have left", () -> !holds(folder, "Apple") && !holds(folder, "nnn"));
         assertThat(lookups.localStats().tables()).isEmpty();
         assertThat(ask(lookups, prices.name(), "a").failure()).isPresent();
+    }
+
+    @Test
+    void fileThatCouldNotBeDeletedIsDeletedLater(@TempDir Path folder) throws Exception {
+        Lookups lookups = client(http.token()).openLookups(LOCAL.withLocalFolder(folder));
+        lookups.keepLocal(tenantName).join();
+        Installation.await(
+                "the folder has the table",
+                () -> Files.exists(folder.resolve("almanac-index")) && holds(folder, "Apple"));
+        Path file;
+        try (Stream<Path> files = Files.list(folder)) {
+            file = files.filter(each -> each.toString().endsWith("-table"))
+                    .findAny()
+                    .orElseThrow();
+        }
+        Files.delete(file);
+        Path obstacle = Files.createDirectories(file.resolve("obstacle"));
+
+        prices.drop();
+        Installation.await(
+                "the folder has been saved since",
+                () -> !Files.readString(folder.resolve("almanac-index"), ISO_8859_1)
+                        .contains("prices"));
+        Files.delete(obstacle);
+
+        Installation.await("the file has gone", () -> !Files.exists(file));
     }
 
     @Test
