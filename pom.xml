@@ -15,6 +15,8 @@
     <module>readers</module>
     <module>server</module>
     <module>client</module>
+    <module>kafka-streams</module>
+    <module>flink</module>
     <module>sync</module>
     <module>cli</module>
     <module>bench</module>

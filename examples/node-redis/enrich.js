@@ -56,7 +56,7 @@ async function enrich(line) {
     const [version, , columns, values] = await lookUp(table, textOf(event.host));
     versions.set(table, Math.max(version, versions.get(table) ?? 0));
     added.hosts_version = version;
-    added.host_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
+    added.hosts_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
   } catch (error) {
     added.hosts_error = error instanceof ErrorReply ? error.message.split(" ")[0].toLowerCase() : "no_reply";
   }

@@ -12,6 +12,7 @@ import almanac.cli.operate.StatusCommands;
 import almanac.cli.operate.TopCommand;
 import almanac.cli.table.ApplyCommand;
 import almanac.cli.table.EditCommands;
+import almanac.cli.table.EnrichCommand;
 import almanac.cli.table.ExportCommand;
 import almanac.cli.table.GetCommand;
 import almanac.cli.table.HeldEditCommands;
@@ -63,6 +64,7 @@ import tools.jackson.databind.json.JsonMapper;
             UploadCommand.class,
             SyncCommand.class,
             GetCommand.class,
+            EnrichCommand.class,
             EditCommands.Put.class,
             EditCommands.Patch.class,
             EditCommands.Delete.class,

@@ -41,7 +41,7 @@ public record Installation(Path home) {
     }
 
     public record Running(Process process, Path out, Path err) {
-        Result finish() throws IOException, InterruptedException {
+        public Result finish() throws IOException, InterruptedException {
             if (!process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES)) {
                 process.destroy();
                 throw new AssertionError("the command hangs:\n" + Files.readString(out) + Files.readString(err));

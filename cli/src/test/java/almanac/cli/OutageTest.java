@@ -12,6 +12,9 @@ import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.client.Enriched;
+import almanac.client.Enricher;
+import almanac.client.EnrichmentPlan;
 import almanac.client.LookupOptions;
 import almanac.client.Lookups;
 import almanac.client.Query;
@@ -50,13 +53,14 @@ class OutageTest {
     @TempDir
     Path home;
 
+    private Installation almanac;
     private LocalCluster cluster;
     private Almanac admin;
     private Table hosts;
 
     @BeforeEach
     void start() throws Exception {
-        Installation almanac = Installation.in(home);
+        almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,store,commit,build"
                 + " 127.0.0.1=serve".repeat(2));
         cluster = LocalCluster.open(almanac.home().resolve("data"));
@@ -85,8 +89,22 @@ class OutageTest {
         hosts.put("mail", Map.of("team", "green"));
         Installation.await("the folder has the edit", () -> holds(folder, "green"));
 
+        Enricher<String> enricher = client(token)
+                .openLookups(LOCAL.withLocalFolder(almanac.home().resolve("enriched")))
+                .enricher(EnrichmentPlan.<String>byTenant(_ -> "acme")
+                        .lookUp("hosts", host -> host)
+                        .lookUp("none", host -> host));
+        Installation.await("the enricher needs no node", () -> {
+            Enriched<String> event = enricher.enrich("mail");
+            return event.answer("hosts").local()
+                    && event.answer("none").local()
+                    && event.version("hosts") == 2
+                    && holds(almanac.home().resolve("enriched"), "green");
+        });
+
         cluster.killAll();
 
+        assertEnrichesStale(enricher, token);
         assertAnswersStale(running);
         assertThat(running.localStats().staleTables()).isOne();
         assertThat(withoutFolder.localStats().tables()).isEmpty();
@@ -187,6 +205,25 @@ class OutageTest {
         assertThat(codeOf(lookups.getAll(List.of(new Query(HOSTS, List.of("db"), 3)))
                         .getFirst()))
                 .isEqualTo("unavailable");
+    }
+
+    /** Also as a command that starts from its folder. */
+    private void assertEnrichesStale(Enricher<String> enricher, String token) throws Exception {
+        Installation.await("the enricher's answers are stale", () -> {
+            Enriched<String> event = enricher.enrich("web");
+            assertThat(event.failure()).isEmpty();
+            assertThat(event.value("hosts", "team")).isEqualTo("blue");
+            return event.answer("hosts").stale();
+        });
+        enricher.lookups().close();
+        almanac.write("events", "{\"host\":\"mail\"}\n");
+        String command =
+                "enrich hosts=host none=host other:other/hosts=host --tenant acme --wait 1 --local-dir enriched --url "
+                        + cluster.config().nodes().getFirst().url() + " < events";
+        assertThat(almanac.ok(Map.of("ALMANAC_TOKEN", token), command).out()).matches("""
+                \\{"host":"mail","hosts_version":2,"hosts_stale":true,"hosts_row":\\{"host":"mail","team":"green"},\
+                "none_error":"table_not_found","other_error":"(unavailable|no_reply)"}
+                """);
     }
 
     private static void assertUnusable(Almanac client, LookupOptions options, Path folder) throws IOException {

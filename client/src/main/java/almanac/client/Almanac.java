@@ -29,6 +29,7 @@ public final class Almanac implements AutoCloseable {
     private final Transport transport;
     private final SeenVersions seen;
     private final Set<Lookups> opened = ConcurrentHashMap.newKeySet();
+    private @Nullable Lookups ofEnrichers;
 
     private Almanac(Transport transport) {
         this.transport = transport;
@@ -111,6 +112,17 @@ public final class Almanac implements AutoCloseable {
             lookups.close();
         }
         return lookups;
+    }
+
+    /**
+     * A stage for a pipeline. All that this client gives share one {@link Lookups}, which has the options {@link LookupOptions#LOCAL}, and
+     * is closed with the client. For a folder or another budget, use {@link Lookups#enricher}.
+     */
+    public synchronized <E> Enricher<E> enricher(EnrichmentPlan<E> plan) {
+        if (ofEnrichers == null || !opened.contains(ofEnrichers)) {
+            ofEnrichers = openLookups(LookupOptions.LOCAL);
+        }
+        return ofEnrichers.enricher(plan);
     }
 
     void forget(Lookups closed) {

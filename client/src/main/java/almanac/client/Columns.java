@@ -15,6 +15,16 @@ record Columns(List<String> names, int keyColumn, long digest) {
         return new Columns(names, -1, 0);
     }
 
+    /** @param cells has the row's from {@code at}, each as a {@link BinaryReader} text */
+    String cell(int column, String key, byte[] cells, int at) {
+        if (column == keyColumn) {
+            return key;
+        }
+        BinaryReader row = new BinaryReader(cells, at, cells.length);
+        row.skipTexts(keyColumn >= 0 && keyColumn < column ? column - 1 : column);
+        return row.text();
+    }
+
     int cellsInRow() {
         return keyColumn < 0 ? names.size() : names.size() - 1;
     }

@@ -451,6 +451,11 @@ final class Lane {
         return outage.isOut();
     }
 
+    /** For how long that has been so, or 0. May be called from any thread. */
+    long outageNanos() {
+        return outage.isOut() ? System.nanoTime() - outage.outAtNanos : 0;
+    }
+
     /** Some node has sent something. */
     void heard() {
         outage.heard();

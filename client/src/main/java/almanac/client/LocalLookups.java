@@ -83,6 +83,66 @@ final class LocalLookups {
         return result;
     }
 
+    /**
+     * Answers the slots whose tables are local and have the client's version, if they are fresh or no node answers. It makes no object
+     * for a lookup, and leaves every other case to {@link #getAll}. Returns whether no slot with a key is left.
+     */
+    boolean answerAtOnce(@Nullable KnownTable[] known, Answers answers, int from, int to) {
+        long nowMillis = LocalClock.now();
+        if (nowMillis > tables.tokenExpiresAtMillis || !tables.ownsKnownTables) {
+            return false;
+        }
+        LocalProbe probe = new LocalProbe(answers.images, answers.keys, answers.segments, answers.records);
+        int keys = 0;
+        for (int first = from; first < to; first += LocalProbe.WINDOW) {
+            int end = Math.min(to, first + LocalProbe.WINDOW);
+            keys += admit(known, answers, first, end, nowMillis);
+            probe.find(first, end);
+        }
+        localKeys.add(keys);
+        for (int slot = from; slot < to; slot++) {
+            keys -= answers.keys[slot] == null ? 0 : 1;
+        }
+        return keys == 0;
+    }
+
+    /** Gives those slots their images, and returns how many they are. */
+    private int admit(@Nullable KnownTable[] known, Answers answers, int from, int to, long nowMillis) {
+        @Nullable LocalImage[] images = answers.images;
+        for (int slot = from; slot < to; slot++) {
+            KnownTable table = known[slot];
+            images[slot] = table == null || answers.keys[slot] == null ? null : table.local;
+        }
+        fetch(images, from, to);
+        int sampled = ThreadLocalRandom.current().nextInt(SAMPLE);
+        int keys = 0;
+        int stale = 0;
+        for (int slot = from; slot < to; slot++) {
+            LocalImage image = images[slot];
+            KnownTable table = known[slot];
+            if (image == null || table == null) {
+                continue;
+            }
+            boolean isStale = nowMillis > image.freshUntilMillis;
+            if (!hasVersion(image, 0, table)
+                    || (isStale && !(nowMillis <= image.usableUntilMillis && network.isInOutage()))) {
+                images[slot] = null;
+                continue;
+            }
+            table.saw(image.version);
+            answers.areStale[slot] = isStale;
+            keys++;
+            stale += isStale ? 1 : 0;
+            if (slot % SAMPLE == sampled) {
+                image.keys += SAMPLE;
+            }
+        }
+        if (stale > 0) {
+            staleKeys.add(stale);
+        }
+        return keys;
+    }
+
     LocalStats stats() {
         long nowMillis = LocalClock.now();
         Set<TableName> names = new HashSet<>();
@@ -127,7 +187,8 @@ final class LocalLookups {
                 images[index] = null;
                 answers[index] = missingTable(query, table, nowMillis, hasNetworkFailed);
                 keys += answers[index] == null ? 0 : query.keys().size();
-            } else if (hasVersion(image, query, table) && mayAnswer(image, query, nowMillis, hasNetworkFailed)) {
+            } else if (hasVersion(image, query.minVersion(), table)
+                    && mayAnswer(image, query, nowMillis, hasNetworkFailed)) {
                 table.saw(image.version);
                 keys += query.keys().size();
                 if (index % SAMPLE == sampled) {
@@ -153,17 +214,22 @@ final class LocalLookups {
                 images[index] = own == null ? null : own.image;
             }
         }
-        for (int index = 0; index < queries.length; index++) {
-            // No version is 0. It is read here so that the images are fetched from memory together.
-            LocalImage image = images[index];
-            images[index] = image == null || image.version == 0 ? null : image;
-        }
+        fetch(images, 0, images.length);
         return images;
     }
 
+    /** No version is 0. It is read so that the images are fetched from memory together. */
+    private static void fetch(@Nullable LocalImage[] images, int from, int to) {
+        for (int index = from; index < to; index++) {
+            LocalImage image = images[index];
+            if (image != null && image.version == 0) {
+                images[index] = null;
+            }
+        }
+    }
+
     /** A version from before a recovery may be a lost one, which only a node can tell. */
-    private static boolean hasVersion(LocalImage image, Query query, KnownTable table) {
-        long asked = query.minVersion();
+    private static boolean hasVersion(LocalImage image, long asked, KnownTable table) {
         return image.version >= table.seen()
                 && (asked == 0 || SeenVersions.Floor.minVersion(asked, image.version) == image.version)
                 && image.version >= asked;
@@ -183,7 +249,7 @@ final class LocalLookups {
         }
         LocalTenant tenant = tables.tenants.get(query.table().tenant());
         boolean isFresh = tenant != null && tenant.isFresh(nowMillis);
-        LocalTenant.Listing listing = tenant == null || !tenant.isKept ? null : tenant.listing;
+        LocalTenant.Listing listing = tenant == null || !tenant.isWanted ? null : tenant.listing;
         if (tenant == null
                 || listing == null
                 || !listing.isComplete()

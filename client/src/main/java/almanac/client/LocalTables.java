@@ -113,6 +113,22 @@ final class LocalTables {
         return kept;
     }
 
+    /**
+     * Follows a tenant's list of tables, but prefers none of them. Any thread.
+     *
+     * @param lacksTable false to do so only if the list is here already, as from the folder
+     */
+    void list(String name, boolean lacksTable) {
+        LocalTenant tenant = lacksTable && tenants.size() < MOST_CANDIDATES ? tenantOf(name) : tenants.get(name);
+        if (tenant != null && LocalClock.now() - tenant.missedAtMillis > REVIEW_MILLIS) {
+            tenant.missedAtMillis = LocalClock.now();
+            if (!tenant.isWanted) {
+                tenant.isWanted = true;
+                needsReview = true;
+            }
+        }
+    }
+
     /** Counts keys that go to the network toward the choice of tables. Any thread. */
     @Nullable
     LocalTable countRemote(TableName name, int keys) {
@@ -226,9 +242,11 @@ final class LocalTables {
     }
 
     void listed(LocalTenant tenant, LocalTenant.Listing listing) {
-        listing.tables().forEach(table -> tableOf(new TableName(tenant.tenant, table)));
-        needsReview = true;
-        loop.execute(this::reviewIfDue);
+        if (tenant.isKept) {
+            listing.tables().forEach(table -> tableOf(new TableName(tenant.tenant, table)));
+            needsReview = true;
+            loop.execute(this::reviewIfDue);
+        }
     }
 
     /** Returns whether the node is of another cluster or line of history than the tables, which are then erased. */
@@ -276,6 +294,7 @@ final class LocalTables {
             return;
         }
         LocalTenant tenant = tenantOf(name);
+        tenant.isWanted = true;
         tenant.isKept = true;
         tenant.requests.add(kept);
         tenant.requestedAtMillis = LocalClock.now();
@@ -337,7 +356,7 @@ final class LocalTables {
         for (LocalTenant tenant : tenants.values()) {
             links.unfollow(tenant);
             tenant.forget();
-            if (tenant.isKept) {
+            if (tenant.isWanted) {
                 links.follow(tenant);
             }
         }
@@ -404,7 +423,23 @@ final class LocalTables {
                 links.unfollow(table);
             }
         }
-        tenants.values().forEach(tenant -> links.moveIfBehind(tenant, nowMillis));
+        tenants.values().forEach(tenant -> review(tenant, nowMillis));
+    }
+
+    /** Events may name any tenant, and nodes list one that doesn't exist as empty. Such a list goes once no event asks for it. */
+    private void review(LocalTenant tenant, long nowMillis) {
+        LocalTenant.Listing listing = tenant.listing;
+        if (tenant.isWanted
+                && !tenant.isKept
+                && (listing == null || listing.tables().isEmpty())
+                && nowMillis - tenant.missedAtMillis > ASK_AGAIN_MILLIS
+                && nowMillis - currentAtMillis < OUTAGE_MILLIS) {
+            links.unfollow(tenant);
+            tenants.remove(tenant.tenant);
+        } else if (tenant.isWanted) {
+            links.follow(tenant);
+            links.moveIfBehind(tenant, nowMillis);
+        }
     }
 
     private void ageCandidate(LocalTable table, long nowMillis) {

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A tenant all of whose tables are to be local, with the list of those. */
+/** A tenant whose list of tables is in the process, and perhaps all those tables too. */
 final class LocalTenant extends Followed {
     /** @param isComplete false if the token is for only some tables, so that others may exist */
     record Listing(Set<String> tables, boolean isComplete) {}
@@ -20,8 +20,14 @@ final class LocalTenant extends Followed {
 
     volatile @Nullable Listing listing;
 
-    /** False while it is only known from the folder. */
+    /** Whether its list is to be followed. False while it is only known from the folder. */
+    volatile boolean isWanted;
+
+    /** Whether all its tables are to be local too. */
     volatile boolean isKept;
+
+    /** When an enricher last met a table that it lacks, to the nearest second. */
+    volatile long missedAtMillis = LocalClock.NEVER;
 
     /** Whether a node has vouched for the list since this process started. */
     volatile boolean isConfirmed;

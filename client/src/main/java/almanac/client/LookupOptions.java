@@ -31,6 +31,10 @@ public record LookupOptions(
     public static final LookupOptions DEFAULT =
             new LookupOptions(Duration.ofSeconds(2), Duration.ofMillis(10), 200_000, 1);
 
+    /** The same with {@linkplain #withLocalBytes local tables} in up to a quarter of Java's largest heap. */
+    public static final LookupOptions LOCAL =
+            DEFAULT.withLocalBytes(Runtime.getRuntime().maxMemory() / 4);
+
     public LookupOptions {
         if (deadline.toMillis() <= 0 || patience.toMillis() <= 0 || maxPendingKeys <= 0 || threads <= 0) {
             throw new IllegalArgumentException("Times must be at least 1 ms, and counts at least 1.");

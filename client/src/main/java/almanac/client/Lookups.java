@@ -30,6 +30,7 @@ public final class Lookups implements AutoCloseable {
     private final Almanac almanac;
     private final SeenVersions seen;
     private final Routes routes;
+    private final long deadlineNanos;
     private final EventLoopGroup threads;
     private final List<Lane> lanes = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -40,6 +41,7 @@ public final class Lookups implements AutoCloseable {
     Lookups(Almanac almanac, Transport transport, LookupOptions options) {
         this.almanac = almanac;
         this.seen = transport.seen();
+        this.deadlineNanos = options.deadline().toNanos();
         this.routes = new Routes(almanac, seen, options.zone());
         this.threads = new MultiThreadIoEventLoopGroup(
                 options.threads(), new DefaultThreadFactory("almanac-lookups", true), NioIoHandler.newFactory());
@@ -125,6 +127,29 @@ public final class Lookups implements AutoCloseable {
         return local == null ? LocalStats.NONE : local.stats();
     }
 
+    /** A stage that looks up through this, with its options. {@link Almanac#enricher} gives one that has local tables by default. */
+    public <E> Enricher<E> enricher(EnrichmentPlan<E> plan) {
+        return new Enricher<>(this, seen, plan);
+    }
+
+    /** See {@link LocalLookups#answerAtOnce}. */
+    boolean answerAtOnce(@Nullable KnownTable[] known, Answers answers, int from, int to) {
+        return local != null && local.answerAtOnce(known, answers, from, to);
+    }
+
+    /** See {@link LocalTables#list}. */
+    void followListOf(String tenant, boolean lacksTable) {
+        if (local != null) {
+            local.tables.list(tenant, lacksTable);
+        }
+    }
+
+    /** Whether a lookup that began then and has failed fast should be asked again, since neither it nor the outage is past the deadline. */
+    boolean isWorthWaiting(long startNanos) {
+        long outageNanos = lanes.stream().mapToLong(Lane::outageNanos).max().orElse(0);
+        return local != null && Math.max(outageNanos, System.nanoTime() - startNanos) < deadlineNanos;
+    }
+
     /** As {@link #getAsync}, always over the network. */
     CompletableFuture<Rows> send(Query query) {
         Batch.One batch = new Batch.One(query, seen);
@@ -144,10 +169,15 @@ public final class Lookups implements AutoCloseable {
 
     /** Whether lookups are being failed for that. It ends by itself once a node answers. */
     boolean isInOutage() {
-        return lanes.stream().anyMatch(Lane::isInOutage);
+        for (Lane lane : lanes) {
+            if (lane.isInOutage()) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private <T> T await(CompletableFuture<T> result) {
+    <T> T await(CompletableFuture<T> result) {
         boolean isInCallback = local != null && local.tables.loop.inEventLoop();
         for (EventExecutor thread : threads) {
             isInCallback |= thread.inEventLoop();
@@ -161,7 +191,11 @@ public final class Lookups implements AutoCloseable {
             }
             return result.get();
         } catch (ExecutionException failed) {
-            throw ((AlmanacClientException) Objects.requireNonNull(failed.getCause())).here();
+            Throwable cause = Objects.requireNonNull(failed.getCause());
+            if (cause instanceof Error error) {
+                throw error;
+            }
+            throw cause instanceof AlmanacClientException own ? own.here() : (RuntimeException) cause;
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new UnavailableException(Problem.interrupted());

@@ -14,6 +14,9 @@ final class OutageWatch {
     private static final int TICKS_TO_OUTAGE = 6;
     private static final int TICKS_BETWEEN_CALLS = 10;
 
+    /** When the last outage was found. Any thread may read it. */
+    volatile long outAtNanos;
+
     private final Lane lane;
     private final EventLoop loop;
     private boolean isOn;
@@ -66,6 +69,7 @@ final class OutageWatch {
         if (!isOut
                 && silentTicks >= TICKS_TO_OUTAGE
                 && silentTicks >= TICKS_TO_OUTAGE + lane.slowestAnswerNanos() / TICK_NANOS) {
+            outAtNanos = System.nanoTime();
             isOut = true;
             lane.failAllForOutage();
         }

@@ -117,6 +117,16 @@ public final class Rows {
         return problem != null && (problem == NO_TABLE || problem.code().equals(NO_TABLE_CODE));
     }
 
+    /** The answer for one of its keys. */
+    Rows only(int index) {
+        if (size() == 1) {
+            return this;
+        }
+        Query one = new Query(query.table(), List.of(query.keys().get(index)));
+        int[] at = problem == null ? new int[] {rowAt[index]} : NO_ROW;
+        return new Rows(one, version, stale, local, columns, cells, at, problem);
+    }
+
     Columns layout() {
         return columns;
     }
@@ -180,16 +190,7 @@ public final class Rows {
         if (!columns.names().isEmpty()) {
             Objects.checkIndex(column, columns.names().size());
         }
-        if (!found(index)) {
-            return null;
-        }
-        int keyColumn = columns.keyColumn();
-        if (column == keyColumn) {
-            return query.keys().get(index);
-        }
-        BinaryReader row = new BinaryReader(cells, rowAt[index], cells.length);
-        row.skipTexts(keyColumn >= 0 && keyColumn < column ? column - 1 : column);
-        return row.text();
+        return found(index) ? columns.cell(column, query.keys().get(index), cells, rowAt[index]) : null;
     }
 
     /** A whole row, with its columns in the table's order. */

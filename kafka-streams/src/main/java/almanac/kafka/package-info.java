@@ -1,0 +1,5 @@
+/** An {@link almanac.client.Enricher} as a step of a Kafka Streams topology. */
+@NullMarked
+package almanac.kafka;
+
+import org.jspecify.annotations.NullMarked;
