@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             MixedBenchmark.class,
             LookupsBenchmark.class,
             KeysBenchmark.class,
+            EnrichBenchmark.class,
             EditsBenchmark.class,
             StormBenchmark.class,
             MidnightBenchmark.class,

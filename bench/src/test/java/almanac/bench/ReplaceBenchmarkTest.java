@@ -48,6 +48,13 @@ class ReplaceBenchmarkTest {
     }
 
     @Test
+    void enrichedEventsAreCheckedBesideHollow(@TempDir Path dir) {
+        String output = run("enrich --seed 1 --tenants 8 --edits 100 --rounds 1 --seconds 1 --threads 2", dir);
+
+        assertThat(output).contains("even_times_hollow=", " 0 wrong or lost");
+    }
+
+    @Test
     void mixedBatchesAreCheckedInEveryStyleBesideValkey(@TempDir Path dir) {
         assumeTrue(System.getenv("CI") != null
                 || Stream.of(System.getenv("PATH").split(":"))
