@@ -32,7 +32,8 @@ public record DataFile(long seed, int span, @Nullable String extra, boolean cut,
     /** What most cells of the columns a and b hold. */
     public static final String USUAL = "007";
 
-    private static final String FILLER = "-".repeat(48);
+    /** What every row has in the column c. */
+    public static final String FILLER = "-".repeat(48);
 
     /** From this span on, longer rows take a file past 32 MiB, where the cluster stores it in another way. */
     private static final int HEAVY_SPAN = 135_000;

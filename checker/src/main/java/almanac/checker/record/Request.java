@@ -109,10 +109,12 @@ public sealed interface Request {
         TABLES,
         RESP,
         CLIENT_HTTP,
-        CLIENT_RESP;
+        CLIENT_RESP,
+        /** Through a client of its own, which keeps the tables local, and otherwise fails fast. */
+        CLIENT_LOCAL;
 
         public boolean throughLibrary() {
-            return this == CLIENT_HTTP || this == CLIENT_RESP;
+            return this == CLIENT_HTTP || this == CLIENT_RESP || this == CLIENT_LOCAL;
         }
     }
 }

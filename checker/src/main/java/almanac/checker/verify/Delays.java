@@ -36,7 +36,8 @@ final class Delays {
                 calls.stream()
                         .filter(call -> call.request() instanceof Request.Lookup lookup
                                 && lookup.minVersion() == 0
-                                && lookup.route().throughLibrary())
+                                && lookup.route().throughLibrary()
+                                && lookup.route() != Request.Route.CLIENT_LOCAL)
                         .map(List::of),
                 LOOKUP_MICROS);
         long lastSecond = calls.stream().mapToLong(Call::startMicros).max().orElse(0) / SECOND_MICROS;

@@ -102,7 +102,7 @@ final class Outages {
         boolean judged = SPARE_COPIES.contains(fault.kind()) || MOVE_COPIES.contains(fault.kind());
         long late = fault.startMicros() / 2 + fault.endMicros() / 2;
         during.stream()
-                .filter(call -> call.request() instanceof Request.Lookup lookup && lookup.minVersion() == 0)
+                .filter(Outages::mustGoOn)
                 .filter(call -> MOVE_COPIES.contains(fault.kind()) || !moving.contains(call.table()))
                 .collect(Collectors.groupingBy(Call::table))
                 .forEach((_, lookups) -> {
@@ -130,6 +130,13 @@ final class Outages {
                 });
     }
 
+    /** A client with local tables gives up on silent nodes within 50 ms, as a busy machine's may be, and is itself restarted. */
+    private static boolean mustGoOn(Call call) {
+        return call.request() instanceof Request.Lookup lookup
+                && lookup.minVersion() == 0
+                && lookup.route() != Request.Route.CLIENT_LOCAL;
+    }
+
     /** A removal ends with a planned stop, in which that node says so, and after which it answers nothing. */
     private static boolean isOfLeavingNode(Call call, Fault fault, List<Call> during) {
         return fault.kind().equals("remove-serve")
@@ -154,7 +161,7 @@ final class Outages {
      */
     private static void checkPlannedChange(Fault fault, List<Call> during, Report report) {
         for (Call call : during) {
-            if (call.request() instanceof Request.Lookup lookup && lookup.minVersion() == 0) {
+            if (call.request() instanceof Request.Lookup lookup && mustGoOn(call)) {
                 if (lookup.route().throughLibrary()) {
                     report.check(Promise.PLANNED_STOPS, call.settled(), () -> fault + ": " + call);
                 } else if (PLANNED_STOPS.contains(fault.kind())

@@ -115,6 +115,10 @@ final class Reads {
     private void checkLookup(Call read, Lookup lookup) {
         long version = read.version();
         report.saw("lookups answered: " + lookup.route());
+        if (read.reply().path("local").asBoolean(false)) {
+            report.saw("lookups answered from a local table"
+                    + (read.reply().path("stale").asBoolean(false) ? ", stale" : ""));
+        }
         if (lookup.minVersion() > 0) {
             report.check(Promise.TOKENS, version >= lookup.minVersion(), read::toString);
         }

@@ -38,6 +38,11 @@ public final class Erasures implements AutoCloseable {
     private static final long OUTCOME_MICROS = 180_000_000;
     private static final long ERASED_MICROS = 300_000_000;
     private static final int DELETED_ROWS = 60;
+    private static final int FOLLOWING_SECONDS = 180;
+    private static final String TABLE = "people";
+
+    /** The cell of a deleted row that never comes back. */
+    private static final String SECRET = "to be erased";
 
     /** What becomes of each fifth of the deleted rows, during the purge or after it. */
     private enum Sequel {
@@ -57,6 +62,7 @@ public final class Erasures implements AutoCloseable {
     private final Http http;
     private final String tenant;
     private final String table;
+    private final LocalClient local;
     private final Map<String, @Nullable Map<String, String>> edited = new HashMap<>();
 
     /** Erased keys whose deletions were cleared. They have no row until the file comes again. */
@@ -72,8 +78,10 @@ public final class Erasures implements AutoCloseable {
         this.recorder = recorder;
         random = new Random(seed);
         http = new Http(cluster, cluster.adminToken());
-        tenant = "/v1/tenants/erased-" + recorder.nowMicros();
-        table = tenant + "/tables/people";
+        String name = "erased-" + recorder.nowMicros();
+        tenant = "/v1/tenants/" + name;
+        table = tenant + "/tables/" + TABLE;
+        local = new LocalClient(() -> cluster, cluster.adminToken(), name);
     }
 
     /** Leaves a file, a difference, and deletions of rows from both. */
@@ -82,7 +90,16 @@ public final class Erasures implements AutoCloseable {
         int span = Session.pick(random, SPANS);
         upload(new DataFile(1, span, null, false), "");
         upload(new DataFile(1, span, null, false, 1, false), "");
+        String secretKey = DataFile.key(span);
+        put(secretKey, SECRET);
+        local.start(LocalClient.LARGE_BYTES, /* keepsTenant= */ true);
+        expect("A local client saves a row", true, Session.await(FOLLOWING_SECONDS, () -> local.folder.holds(SECRET)));
+        if (random.nextInt(3) == 0) {
+            local.kill();
+        }
         lastWithDeletedRows = version.get();
+        edit("delete", List.of(secretKey));
+        edited.put(secretKey, null);
         deleted = IntStream.range(0, span)
                 .mapToObj(DataFile::key)
                 .filter(key -> file.row(key) != null)
@@ -143,6 +160,7 @@ public final class Erasures implements AutoCloseable {
     }
 
     public void checkPurged() {
+        checkFolderErased();
         checkRows("after the purge");
         checkNoWayBack();
         edit("clear", deleted(Sequel.CLEARED));
@@ -172,6 +190,7 @@ public final class Erasures implements AutoCloseable {
     }
 
     public void checkDeleted(String token) {
+        checkFolderErased();
         write(Message.of("PUT", tenant + "?reuse_name=true"));
         Message create = Message.of("PUT", table, Map.of("key", DataFile.KEY_COLUMN, "columns", DataFile.COLUMNS));
         expect(
@@ -205,6 +224,15 @@ public final class Erasures implements AutoCloseable {
                 .orElse(-1);
     }
 
+    /** Starts the local client, if it was down through the erasure. */
+    private void checkFolderErased() {
+        local.start(LocalClient.LARGE_BYTES, /* keepsTenant= */ true);
+        expect(
+                "An erased row leaves a local client's folder",
+                true,
+                Session.await(FOLLOWING_SECONDS, () -> !local.folder.holds(SECRET)));
+    }
+
     private void checkNoWayBack() {
         for (Message back : List.of(
                 Message.of("GET", table + "/export?version=" + lastWithDeletedRows),
@@ -233,17 +261,26 @@ public final class Erasures implements AutoCloseable {
                 IntStream.range(0, 4 * DELETED_ROWS).mapToObj(DataFile::key).toList();
         Message lookup = Message.of("POST", table + "/lookup", Map.of("keys", keys, "min_version", version.get()));
         for (Node node : cluster.withRole("serve")) {
-            Reply reply = settle(_ -> http.send(node, lookup, TIMEOUT));
-            expect(
-                    "The rows on " + node.id() + " " + when,
-                    keys.stream().map(this::row).map(Erasures::sorted).toList(),
-                    reply.json()
-                            .path("rows")
-                            .valueStream()
-                            .map(Json::row)
-                            .map(Erasures::sorted)
-                            .toList());
+            expectRows("The rows on " + node.id() + " " + when, keys, settle(_ -> http.send(node, lookup, TIMEOUT)));
         }
+        expectRows("The rows of a local table " + when, keys, settle(_ -> {
+            Reply reply = local.lookUp(TABLE, keys, version.get());
+            return reply.json().path("local").asBoolean(false) ? reply : Reply.of(0, reply.json());
+        }));
+    }
+
+    private void expectRows(String what, List<String> keys, Reply reply) {
+        expect(
+                what,
+                List.of(200, keys.stream().map(this::row).map(Erasures::sorted).toList()),
+                List.of(
+                        reply.status(),
+                        reply.json()
+                                .path("rows")
+                                .valueStream()
+                                .map(Json::row)
+                                .map(Erasures::sorted)
+                                .toList()));
     }
 
     private static String sorted(@Nullable Map<String, String> row) {
@@ -267,7 +304,11 @@ public final class Erasures implements AutoCloseable {
     }
 
     private void put(String key) {
-        Map<String, String> row = Map.of(DataFile.KEY_COLUMN, key, "a", "new", "b", "", "c", "");
+        put(key, "new");
+    }
+
+    private void put(String key, String cell) {
+        Map<String, String> row = Map.of(DataFile.KEY_COLUMN, key, "a", cell, "b", "", "c", "");
         write(Message.of("PUT", table + "/rows/" + Session.encode(key), row));
         edited.put(key, row);
     }
@@ -315,6 +356,7 @@ public final class Erasures implements AutoCloseable {
 
     @Override
     public void close() {
+        local.close();
         http.close();
     }
 }

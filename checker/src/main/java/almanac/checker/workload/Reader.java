@@ -29,8 +29,10 @@ final class Reader {
 
     private final Session session;
     private final Library library;
+    private final LocalClient local;
 
-    Reader(Session session, Library library) {
+    Reader(Session session, Library library, LocalClient local) {
+        this.local = local;
         this.session = session;
         this.library = library;
     }
@@ -50,7 +52,8 @@ final class Reader {
     }
 
     void lookup(RandomGenerator random) {
-        Route route = Session.pick(random, List.of(Route.ROW, Route.KEYS, Route.CLIENT_HTTP, Route.CLIENT_RESP));
+        Route route = Session.pick(
+                random, List.of(Route.ROW, Route.KEYS, Route.CLIENT_HTTP, Route.CLIENT_RESP, Route.CLIENT_LOCAL));
         Node node = random.nextBoolean()
                 ? Session.pick(random, session.cluster().withRole("serve"))
                 : session.anyNode(random);
@@ -72,6 +75,8 @@ final class Reader {
             }
             case CLIENT_HTTP -> library.lookupOverHttp(lookup);
             case CLIENT_RESP -> library.lookupOverResp(lookup);
+            case CLIENT_LOCAL ->
+                local.lookUp(session.profile.table(), session.keying().asked(lookup.keys()), lookup.minVersion());
             case TABLES, RESP -> throw new IllegalArgumentException("That route takes batches: " + lookup);
         });
     }

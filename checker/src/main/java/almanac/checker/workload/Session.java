@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -115,6 +116,18 @@ final class Session {
             }
             pause(Math.min(500, 20 + 10L * number));
         }
+    }
+
+    /** Returns whether the condition came to hold within so many seconds. */
+    static boolean await(int seconds, BooleanSupplier condition) {
+        long endNanos = System.nanoTime() + seconds * 1_000_000_000L;
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - endNanos > 0 || Thread.currentThread().isInterrupted()) {
+                return false;
+            }
+            pause(200);
+        }
+        return true;
     }
 
     static void pause(long millis) {

@@ -1,18 +1,26 @@
 package almanac.checker.workload;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Probe;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
+import almanac.checker.workload.Http.Reply;
 import almanac.client.Almanac;
 import almanac.client.AlmanacClientException;
 import almanac.client.Token;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Makes tokens, uses them and revokes them, while the faults go on. */
 final class Tokens {
     private static final int USES_AFTER_REVOKING = 20;
+    private static final int SAVING_SECONDS = 15;
+
+    /** It must reach a node that is current, which a fault may put off. */
+    private static final int ERASING_SECONDS = 150;
 
     private final Almanac admin;
     private final Session session;
@@ -42,6 +50,54 @@ final class Tokens {
             write(random, secret);
             Session.pause(500);
             use(session, random, secret, revoked);
+        }
+    }
+
+    /** Revokes the token of a process that has the table, while that runs or while it is down. */
+    void revokeFromLocalClient(RandomGenerator random) {
+        String table = session.profile.table();
+        List<String> keys = List.of(DataFile.key(0));
+        try {
+            Token token = admin.createToken(session.tenant, Token.Access.READ);
+            try (LocalClient client = new LocalClient(session::cluster, token.secret(), session.tenant)) {
+                client.start(LocalClient.SMALL_BYTES, /* keepsTenant= */ false);
+                boolean isSaved = Session.await(
+                        SAVING_SECONDS,
+                        () -> client.lookUp(table, keys, 0).status() == 200 && client.folder.holds(DataFile.FILLER));
+                if (random.nextInt(3) == 0) {
+                    client.kill();
+                }
+                admin.revokeToken(session.tenant, token.id());
+                client.start(LocalClient.SMALL_BYTES, /* keepsTenant= */ false);
+                useRevoked(client, keys);
+                if (isSaved) {
+                    boolean isErased = Session.await(ERASING_SECONDS, () -> !client.folder.holds(DataFile.FILLER));
+                    session.recorder.add(new Probe(
+                            "A folder loses the rows of a revoked token",
+                            "true",
+                            Boolean.toString(isErased),
+                            session.recorder.nowMicros()));
+                }
+            }
+        } catch (AlmanacClientException _) {
+            // The token may work or not.
+        }
+    }
+
+    /** An answer from the process itself is recorded as a node's from its own copy, which has only its label for an excuse. */
+    private void useRevoked(LocalClient client, List<String> keys) {
+        Request revoked = new Request.Revoked(session.recorder.nowMicros());
+        String table = session.profile.table();
+        for (int use = 0; use < USES_AFTER_REVOKING; use++) {
+            Session.pause(400);
+            long start = session.recorder.nowMicros();
+            Reply reply = client.lookUp(table, keys, 0);
+            String node = reply.json().path("local").asBoolean(false)
+                    ? reply.json().path("copy").asString()
+                    : "local";
+            long end = session.recorder.nowMicros();
+            session.recorder.add(
+                    new Call(table, "", Step.READ, node, start, end, reply.status(), revoked, reply.json()));
         }
     }
 

@@ -49,6 +49,7 @@ public final class Workload implements AutoCloseable {
     private final String secondToken;
     private final Almanac library;
     private final Lookups client;
+    private final LocalClient local;
     private final SplittableRandom seeds;
     private final String tenant;
     private final Pace pace;
@@ -82,6 +83,7 @@ public final class Workload implements AutoCloseable {
         secondToken = admin.createToken(tenant, Token.Access.WRITE).secret();
         library = connect(cluster, http.token);
         client = library.openLookups();
+        local = new LocalClient(current, http.token, tenant);
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
         recorder.add(new Entry.Remote(cluster.remoteZones()));
     }
@@ -115,7 +117,7 @@ public final class Workload implements AutoCloseable {
             Session session = new Session(cluster, http, secondToken, recorder, tenant, profile);
             Library table = new Library(library.table(tenant, profile.table()), client, profile.keying());
             Writes writes = new Writes(session, table);
-            Reader reader = new Reader(session, table);
+            Reader reader = new Reader(session, table, local);
             Listings listings = new Listings(session, reader);
             Uploader uploader = new Uploader(session, writes, listings, commits::release);
             tables.add(new Clients(session, writes, reader, listings, uploader));
@@ -169,13 +171,14 @@ public final class Workload implements AutoCloseable {
     }
 
     private void startLoad() {
+        local.startEmpty();
+        every(12_000, 1, local::disturb);
         every(50, 32, new Batches(tables.stream().map(Clients::session).toList())::send);
-        every(
-                2000,
-                8,
-                new Tokens(
-                        connect(cluster.get(), cluster.get().adminToken()),
-                        tables.getFirst().session())::grantAndRevoke);
+        Tokens tokens = new Tokens(
+                connect(cluster.get(), cluster.get().adminToken()),
+                tables.getFirst().session());
+        every(2000, 8, tokens::grantAndRevoke);
+        every(15_000, 1, tokens::revokeFromLocalClient);
         for (Clients table : tables) {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
@@ -344,6 +347,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         load.abandon();
         client.close();
+        local.close();
         http.close();
     }
 }
