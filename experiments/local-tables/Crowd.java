@@ -18,18 +18,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Many followers start at once on one serving node, each with one table that all share and some tenants' tables of Events, while that
- * table is edited and others are looked up. Arguments: the URL, the admin token, the RESP port, followers, tenants for each, all tenants,
+ * Many followers start at once on one serving node, each with two tables that all share, a large and a small, and some tenants' tables of Events, while those
+ * two are edited and others are looked up. Arguments: the URL, the admin token, the RESP port, followers, tenants for each, all tenants,
  * and the shared table's rows.
  */
 public final class Crowd {
     static final Map<Long, Long> SENT = new ConcurrentHashMap<>();
     static final List<long[]> LOOKUPS = Collections.synchronizedList(new ArrayList<>()), EDITS = Collections.synchronizedList(new ArrayList<>());
-    static final List<long[]> ARRIVALS = new ArrayList<>();
+    static final List<long[]> ARRIVALS = new ArrayList<>(), BUSY_ARRIVALS = new ArrayList<>();
+    static final Map<Long, Long> BUSY_SENT = new ConcurrentHashMap<>();
 
     static final class Follower {
         final ByteBuffer in = ByteBuffer.allocate(256 << 10);
         int tablesLeft;
+        long busyVersion, busySince;
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -47,24 +49,35 @@ public final class Crowd {
             long sent = System.nanoTime();
             SENT.put(shared.put("edited", Map.of("value", "v" + number)).version(), sent);
         });
+        Table busy = almanac.table("t0/busy");
+        busy.replace(Csv.of("id,value\nedited,0\n"));
+        repeat(50_000_000, new ArrayList<>(), number -> {
+            long sent = System.nanoTime();
+            BUSY_SENT.put(busy.put("edited", Map.of("value", "v" + number)).version(), sent);
+        });
         Thread.sleep(8000);
         Selector selector = Selector.open();
-        long start = System.nanoTime(), loaded = 0, bytes = 0;
+        Map<SocketChannel, String> sockets = new java.util.LinkedHashMap<>();
+        long loaded = 0, bytes = 0;
         for (int follower = 0; follower < followers; follower++) {
             SocketChannel socket = SocketChannel.open(new InetSocketAddress("127.0.0.1", port));
-            StringBuilder commands = new StringBuilder("AUTH " + arguments[1] + "\r\nFOLLOW t0/shared 0\r\n");
+            StringBuilder commands = new StringBuilder("AUTH " + arguments[1] + "\r\nFOLLOW t0/busy 0\r\nFOLLOW t0/shared 0\r\n");
             for (int own = 0; own < each; own++) {
                 for (String table : List.of("hosts", "teams", "skus", "nets")) {
                     commands.append("FOLLOW t").append((follower * each + own) % tenants).append('/').append(table).append(" 0\r\n");
                 }
             }
-            socket.write(ByteBuffer.wrap(commands.toString().getBytes(StandardCharsets.UTF_8)));
             Follower state = new Follower();
             state.tablesLeft = 4 * each;
             socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, state);
+            sockets.put(socket, commands.toString());
+        }
+        long start = System.nanoTime();
+        for (var socket : sockets.entrySet()) {
+            socket.getKey().write(ByteBuffer.wrap(socket.getValue().getBytes(StandardCharsets.UTF_8)));
         }
         int left = followers;
-        while (loaded == 0 || System.nanoTime() - loaded < 12e9) {
+        while (loaded == 0 || System.nanoTime() - loaded < 6e9) {
             selector.select(100);
             for (SelectionKey key : selector.selectedKeys()) {
                 Follower state = (Follower) key.attachment();
@@ -77,9 +90,12 @@ public final class Crowd {
         System.out.printf("%d followers had all their tables after %.1f s; %d MB in all%n", followers, (loaded - start) / 1e9, bytes >> 20);
         long[][] spans = {{start - 4_000_000_000L, start}, {start, loaded}, {loaded + 2_000_000_000L, Long.MAX_VALUE}};
         List<long[]> delays = ARRIVALS.stream().filter(one -> SENT.containsKey(one[0])).map(one -> new long[] {SENT.get(one[0]), one[1] - SENT.get(one[0])}).toList();
+        // Every edit that was sent after a follower had the table, until it had that version or a later one.
+        List<long[]> busyDelays = BUSY_ARRIVALS.stream().filter(one -> BUSY_SENT.getOrDefault(one[0], Long.MIN_VALUE) > one[2])
+                .map(one -> new long[] {BUSY_SENT.get(one[0]), one[1] - BUSY_SENT.get(one[0])}).toList();
         for (int span = 0; span < spans.length; span++) {
-            System.out.printf("%-8s lookups %s, edits %s, at followers %s%n", List.of("before", "starting", "after").get(span),
-                    spread(LOOKUPS, spans[span]), spread(EDITS, spans[span]), spread(delays, spans[span]));
+            System.out.printf("%-8s lookups %s, edits %s, at followers: of the large table %s, of the small one %s%n", List.of("before", "starting", "after").get(span),
+                    spread(LOOKUPS, spans[span]), spread(EDITS, spans[span]), spread(delays, spans[span]), spread(busyDelays, spans[span]));
         }
         System.exit(0);
     }
@@ -94,8 +110,17 @@ public final class Crowd {
                 if (head.startsWith("-")) {
                     throw new IllegalStateException(head);
                 } else if (head.startsWith("$") && bulk(in, head).equals("at")) {
-                    boolean isShared = bulk(in, line(in)).equals("t0/shared");
+                    String name = bulk(in, line(in));
+                    boolean isShared = name.equals("t0/shared");
                     long version = Long.parseLong(line(in).substring(1));
+                    if (name.equals("t0/busy")) {
+                        state.busySince = state.busyVersion == 0 ? System.nanoTime() : state.busySince;
+                        for (long each = state.busyVersion + 1; state.busyVersion > 0 && each <= version; each++) {
+                            BUSY_ARRIVALS.add(new long[] {each, System.nanoTime(), state.busySince});
+                        }
+                        state.busyVersion = version;
+                        continue;
+                    }
                     if (isShared) {
                         ARRIVALS.add(new long[] {version, System.nanoTime()});
                     }
