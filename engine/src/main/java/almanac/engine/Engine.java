@@ -138,7 +138,7 @@ public final class Engine {
         limits = new TenantLimits(node);
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);
-        usage = new UsageCounter(node);
+        usage = new UsageCounter(node, this::reportKeys);
         usageListing = new UsageListing(node);
         tables = new Tables(node, writes, history, rates, quotas, local, usage);
         lastReads = new LastReads(node);
@@ -342,6 +342,12 @@ public final class Engine {
 
     public Quotas quotas() {
         return quotas;
+    }
+
+    private void reportKeys() {
+        if (copies != null) {
+            copies.reportKeys();
+        }
     }
 
     public UsageCounter usage() {

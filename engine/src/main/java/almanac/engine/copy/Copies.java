@@ -244,6 +244,11 @@ public final class Copies {
         copies.counts.reportTo(usage);
     }
 
+    /** Tells that listener of the keys that it has yet to hear of. Any thread. */
+    public void reportKeys() {
+        copies.all().forEach(copies.counts::report);
+    }
+
     public FollowedCopies followed() {
         return new FollowedCopies(files, copies, freshness, dormancy, this::wake, this::reportDamage);
     }

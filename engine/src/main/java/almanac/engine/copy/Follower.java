@@ -223,13 +223,13 @@ final class Follower {
         if (copy == null) {
             return null;
         }
-        // Keys count for the tenant that has the name when they are collected.
+        // Keys count for the tenant that has the name when they are reported.
         if (isOfFormerTenant(copy)) {
             copy.withdraw();
             copies.counts.discard(copy);
         } else if (wanted == null) {
             copy.withdraw();
-            copy.collectCounts();
+            copies.counts.report(copy);
         }
         copy.wanted = wanted;
         if (!behind.add(copy)) {

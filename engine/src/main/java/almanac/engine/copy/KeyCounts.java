@@ -23,6 +23,9 @@ public final class KeyCounts {
 
     private static final int KEY_BITS = 40;
 
+    /** Behind the stripes, a page has a word for each copy with the keys that are collected but not yet reported. */
+    private static final int UNREPORTED = STRIPES * COPIES_PER_PAGE * WORDS_PER_CELL;
+
     private final List<long[]> pages = new ArrayList<>();
     private final Deque<Integer> free = new ArrayDeque<>();
     private int numbered;
@@ -56,7 +59,7 @@ public final class KeyCounts {
             return free.pop();
         }
         if (numbered % COPIES_PER_PAGE == 0) {
-            pages.add(new long[STRIPES * COPIES_PER_PAGE * WORDS_PER_CELL]);
+            pages.add(new long[UNREPORTED + COPIES_PER_PAGE]);
         }
         return numbered++;
     }
@@ -71,7 +74,7 @@ public final class KeyCounts {
 
     void endRound() {
         for (Copy copy : left) {
-            collect(copy);
+            report(copy);
             discard(copy);
             free.push(copy.number);
         }
@@ -79,15 +82,16 @@ public final class KeyCounts {
         leaving = new ArrayList<>();
     }
 
-    /** Forgets what has not been collected, and the accounts. */
+    /** Forgets what has not been reported, and the accounts. */
     void discard(Copy copy) {
         for (int stripe = 0; stripe < STRIPES; stripe++) {
             copy.counts[cell(stripe, copy.number)] = 0;
             copy.counts[cell(stripe, copy.number) + 1] = 0;
         }
+        CELLS.setVolatile(copy.counts, unreported(copy), 0L);
     }
 
-    /** Moves what the stripes have counted to the copy, and tells of it. Any thread. */
+    /** Moves what the stripes have counted to the copy. Any thread. */
     void collect(Copy copy) {
         long sum = 0;
         for (int stripe = 0; stripe < STRIPES; stripe++) {
@@ -99,12 +103,24 @@ public final class KeyCounts {
             if (sum != keys) {
                 copy.count((int) ((sum - keys) >>> KEY_BITS), (int) Math.max(0, keys));
             }
-            if (keys > 0) {
-                usage.count(copy.name.tenant(), copy.name.table(), keys);
-            } else if (keys < 0) {
-                // They were collected just before they were taken back, and come off the next.
-                var _ = (long) CELLS.getAndAdd(copy.counts, cell(0, copy.number), keys);
-            }
+            var _ = (long) CELLS.getAndAdd(copy.counts, unreported(copy), keys);
         }
+    }
+
+    /** Tells of all its keys so far. That costs far more than collecting them. Any thread. */
+    void report(Copy copy) {
+        collect(copy);
+        // Keys that were taken back after they were reported leave it below 0, and come off the next.
+        long keys = (long) CELLS.getVolatile(copy.counts, unreported(copy));
+        while (keys > 0 && !CELLS.compareAndSet(copy.counts, unreported(copy), keys, 0L)) {
+            keys = (long) CELLS.getVolatile(copy.counts, unreported(copy));
+        }
+        if (keys > 0) {
+            usage.count(copy.name.tenant(), copy.name.table(), keys);
+        }
+    }
+
+    private static int unreported(Copy copy) {
+        return UNREPORTED + (copy.number & (COPIES_PER_PAGE - 1));
     }
 }

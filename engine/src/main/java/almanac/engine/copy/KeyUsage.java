@@ -3,8 +3,8 @@ package almanac.engine.copy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hears of the keys that clients have looked up through this node, found or not, within about two seconds. A key counts once, on the
- * node that the client asked, when it is charged to its tenant's rate.
+ * Hears of the keys that clients have looked up through this node, found or not, by the next {@link Copies#reportKeys} at the
+ * latest. A key counts once, on the node that the client asked, when it is charged to its tenant's rate.
  */
 @FunctionalInterface
 public interface KeyUsage {

@@ -34,23 +34,22 @@ public final class UsageCounter implements KeyUsage {
     }
 
     private final Node node;
+    private final Runnable gather;
     private final Map<Account, long[]> open = new ConcurrentHashMap<>();
     private final Set<Arrival> arrivals = ConcurrentHashMap.newKeySet();
     private Slices slices = Slices.NONE;
     private long openSinceMillis;
 
-    public UsageCounter(Node node) {
+    /** @param gather has the counts that are kept elsewhere told to this */
+    public UsageCounter(Node node, Runnable gather) {
         this.node = node;
+        this.gather = gather;
         openSinceMillis = node.scheduler().wallMillis();
     }
 
     public void start() {
         node.calls().answerLater(Ask.class, ask -> node.scheduler().compute(() -> answer(ask)));
-        Tasks.repeat(node.scheduler(), "count usage", SLICE_MILLIS, () -> {
-            if (!open.isEmpty() || !arrivals.isEmpty()) {
-                node.compute(this::endSlice);
-            }
-        });
+        Tasks.repeat(node.scheduler(), "count usage", SLICE_MILLIS, () -> node.compute(this::endSlice));
     }
 
     /** @param table null for what belongs to none of the tenant's */
@@ -103,6 +102,7 @@ public final class UsageCounter implements KeyUsage {
     }
 
     private synchronized Slices endSlice() {
+        gather.run();
         arrivals.forEach(Arrival::catchUp);
         Map<String, long[]> counts = new HashMap<>();
         for (Account account : Set.copyOf(open.keySet())) {

@@ -160,7 +160,7 @@ class MixedLookupsTest {
                     lookup(TABLE, 0, "k1").paid());
             scene.outside.await(forwarding.serve(engine -> Readers.lookUp(engine, lookup(TABLE, 0, "a", "b", "c"))));
             scene.send(scene.auditor.ask(scene.auditor.ledger(OTHER), new Intent.Drop()));
-            scene.outside.sleep(4000);
+            scene.outside.sleep(11_000);
 
             assertThat(counted)
                     .isEqualTo(Map.of(
