@@ -6,7 +6,7 @@ One turn often differed from the next by 30%, so trust only ratios within a run.
 **Problem.** A batch of log events names a key or two of each of many tables. Such a key cost 2.8 µs in `bench mixed` and 4.3 to 5.1 in an earlier experiment, against Valkey's 0.5 to 0.8.
 That experiment found about 50 objects and 1.5 KB of garbage for each key, with no overlap of their cache misses, and its small patches stopped at 2 µs.
 
-**The targets are missed.** They were 1.5 times Valkey's keys for each core by `MGET`, and twice by a batch command. [The figures](#figures) are at the end.
+**The targets are missed.** They were 1.5 times Valkey's keys for each core by `MGET`, and twice by a batch command. [The figures](#figures) are at the end, and [a later page](lookups-floor.md) has what stands in the way.
 
 ## What was built
 
@@ -93,7 +93,7 @@ The one filter takes the cost of those edits from 42 to 53% down to within the n
 
 Three more runs of those `MGET`s, on the same quiet machine as below, gave 0.96, 1.04 and 0.97 times Valkey's time.
 
-**A hot table has become slower in batches.** Another model ran `bench lookups --rows 3M --warm-up 6 --duration 4` on a nearly quiet machine, once in each order, with f5d21b6d and e85f2f5a. These are thousands of keys for a core-second. The cause isn't traced.
+**A hot table has become slower in batches.** Another model ran `bench lookups --rows 3M --warm-up 6 --duration 4` on a nearly quiet machine, once in each order, with f5d21b6d and e85f2f5a. These are thousands of keys for a core-second. [A later run](lookups-floor.md#the-hot-table) found only 2%.
 
 | Style | Before | Now |
 |---|---|---|
@@ -106,8 +106,7 @@ With 100,000 tables just loaded, the serving node's live heap went from 543 MB t
 ## Not tried
 
 - Tables of ranges, and those with row files, are still read through their views, with a new `RowSearch` each time. Within one pass a table's keys share that, but a single key pays all of it.
-- Usage is told of each busy table every second, and looks up its tenant each time. With 100,000 busy tables that takes a tenth of a core. Telling it every five seconds would do.
 - `POST /v1/lookup` was not profiled, and costs six times what an `MGET` does.
 - A missing table still has its name parsed and its error made for each query.
-- Prefetch instructions, which Java lacks, and a collector with huge pages. In the experiment G1 with those took a third off.
+- Prefetch instructions, which Java lacks.
 - Checking a bucket on the heap only once, or with CRC-32C. The check takes 35 ns, but each read must have one, and the stored format has komihash.

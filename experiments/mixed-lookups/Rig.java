@@ -11,8 +11,10 @@ import java.util.concurrent.*;
  * <pre>
  * java Rig.java load HTTP_PORT TOKEN FIRST_TABLE END_TABLE
  * java Rig.java valkey PORT TABLES
- * java Rig.java run RESP_PORT TOKEN PID VALKEY_PORT VALKEY_PID TABLES uniform|zipf KEYS ROUNDS STYLE,...
+ * java -Dms=100 Rig.java run 0 TOKEN 0 0 0 TABLES uniform|zipf KEYS ROUNDS STYLE:PORT:PID,...
  * </pre>
+ *
+ * Each turn lasts -Dms, and draws from -Dn keys. It counts the event loops' time, or with -Dall=true the whole process's.
  */
 public class Rig {
     static final String[] TABLES = {"hosts", "teams", "skus", "services"};
@@ -139,7 +141,7 @@ public class Rig {
     static void run(String[] a) throws Exception {
         int tables = Integer.parseInt(a[6]), keys = Integer.parseInt(a[8]), rounds = Integer.parseInt(a[9]);
         Random random = new Random(System.nanoTime());
-        int[][][] draws = new int[600_000 / keys][keys][];
+        int[][][] draws = new int[Integer.getInteger("n", 300_000) / keys][keys][];
         for (int[][] batch : draws)
             for (int k = 0; k < keys; k++) {
                 int rank = (int) Math.exp(random.nextDouble() * Math.log(tables / 4 + 1)) - 1;
@@ -148,20 +150,25 @@ public class Rig {
             }
         List<Side> sides = new ArrayList<>();
         for (String style : a[10].split(","))
-            sides.add(style.equals("valkey") ? new Side(style, Integer.parseInt(a[4]), null, a[5], draws) : new Side(style, Integer.parseInt(a[1]), a[2], a[3], draws));
+            { String[] p = style.split(":"); Side side = new Side(p[0], Integer.parseInt(p[1]), p[0].equals("valkey") ? null : a[2], p[2], draws); side.label = p[0]+":"+p[1]; sides.add(side); }
         for (int round = 0; round <= rounds; round++)
             for (Side side : sides) {
                 double nanos = side.time(keys);
                 if (round > 0) side.times.add(nanos);
             }
+        List<Double> first = new ArrayList<>(sides.getFirst().times);
         for (Side side : sides) {
+            List<Double> ratios = new ArrayList<>();
+            for (int r = 0; r < rounds; r++) ratios.add(side.times.get(r) / first.get(r));
+            Collections.sort(ratios);
+            System.out.printf("x%.3f (%.2f to %.2f)  ", ratios.get(rounds / 2), ratios.get(rounds / 4), ratios.get(3 * rounds / 4));
             Collections.sort(side.times);
-            System.out.printf("%s %s %s: %.0f ns (%.0f to %.0f)%n", a[6], a[7], side.style, side.times.get(rounds / 2), side.times.getFirst(), side.times.getLast());
+            System.out.printf("%s %s %s: %.0f ns (%.0f to %.0f)%n", a[6], a[7], side.label, side.times.get(rounds / 2), side.times.getFirst(), side.times.getLast());
         }
     }
 
     static class Side {
-        final String style, pid;
+        final String style, pid; String label;
         final Socket socket;
         final DataInputStream in;
         final byte[][] commands;
@@ -280,9 +287,14 @@ public class Rig {
         }
 
         double seconds() throws Exception {
-            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-            return (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) / 100.0;
+            long sum = 0;
+            try (var tasks = Files.list(Path.of("/proc/" + pid + "/task"))) {
+                for (Path task : tasks.toList()) try {
+                    String name = Files.readString(task.resolve("comm"));
+                    if (Boolean.getBoolean("all") || name.contains("eventloo") || name.contains("valkey")) sum += Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ")[0]);
+                } catch (IOException gone) {}
+            }
+            return sum / 1e9;
         }
 
         /** Four commands are under way. */
@@ -290,7 +302,7 @@ public class Rig {
             byte[] reply = new byte[4 << 20];
             double before = seconds();
             int sent = 0, got = 0, odd = 0;
-            for (long end = System.nanoTime() + 2_000_000_000L; System.nanoTime() < end || got < sent; got++) {
+            for (long end = System.nanoTime() + Long.getLong("ms", 1000) * 1_000_000L; System.nanoTime() < end || got < sent; got++) {
                 while (sent < got + 4 && System.nanoTime() < end) socket.getOutputStream().write(commands[sent++ % commands.length]);
                 if (got == sent) break;
                 int n = got % commands.length;
