@@ -7,7 +7,7 @@ I am a model. This follows [the staged pass](mixed-lookups.md), on commit fdf5a5
 ## How to measure on a busy machine
 
 Turns of 2 s had differed by 30%, which hid every small gain. `Rig.java` now keeps several serving nodes running, each with its own build or options, and gives each 100 ms in turn, 21 or 41 times.
-It reports the median of the ratios within a round. Two nodes with the same build then differ by 2 to 4%, and once by 15%, since each process compiles its code in its own way. So a gain under 5% still can't be shown here.
+It reports the median of the ratios within a round. Two nodes with the same build then differ by 2 to 4%. So a gain under 5% still can't be shown here.
 
 ## Where a key's time goes
 
@@ -22,7 +22,7 @@ It reports the median of the ratios within a round. Two nodes with the same buil
 | 300,000, of only eight tables | 351 | 527 | 424 |
 
 So over half of a key is plain computing, and misses cost us no more than they cost Valkey. The target is 535 in the fourth row. Where the caches are larger or calmer, Valkey gains more than we do,
-which is why we have 0.85 to 0.97 times its rate here and 0.6 on [a calm EPYC](runs-of-0.4.0.md).
+which is why we have 0.8 to 1.0 times its rate here and 0.6 on [a calm EPYC](runs-of-0.4.0.md).
 
 By `perf`, the 503 ns of the first row lie in twenty compiled methods. The largest are finding heads (8.6%), writing JSON (8.0), searching a bucket (6.5), splitting names (5.4) and the checksum (4.9). No call through a handle was left un-inlined.
 Each stage reads a few arrays and fields, with a bounds check for each word and the collector's barrier for each reference. There is no hot spot to remove.
@@ -35,7 +35,7 @@ Each stage reads a few arrays and fields, with a bounds check for each word and 
 | Huge pages for ZGC's heap, by `MADV_COLLAPSE`, which works on its file in memory even where the kernel gives shared memory none | 979 to 907 ns at 100,000 tables by Zipf, and 1,353 to 1,198 uniformly | Passed on to `HeapPages` |
 | Generational Shenandoah, with huge pages and compact headers | 6% slower at 3,000 tables, and 13 to 20% at 100,000 | Dropped |
 | Compact headers under ZGC | 794 against 782 ns | Dropped |
-| Windows of 32 or 64 keys, to fit the first cache | The same at 100,000 tables, and 15% slower at 3,000 | Dropped |
+| Windows of 32 or 64 keys, to fit the first cache | The same at 100,000 tables, and 15% slower at 3,000, beside a node that had run for longer | Dropped |
 | No checksum and no atomic count, only to see their price | 5% for both | Both stay |
 
 **Wrong guesses.** That the host might forbid loads to pass earlier stores, which would punish code that keeps its state in arrays: a loop in C took 20 ns a miss either way. And that a collector with short references would gain a third, as G1 did in the first experiment.
