@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A link's rate. Usage: link.py PORT START_EPOCH_SECONDS SECONDS [NEXT_HOST]
+"""A link's rate. Usage: link.py PORT START_EPOCH_SECONDS SECONDS [HOST...]
 
-Counts what arrives on the port for so long, and meanwhile sends to the next host on three connections. Run in a ring,
+Counts what arrives on the port for so long, and meanwhile sends to each host on three connections. Run in a ring,
 it gives the rate with both directions busy.
 """
 import socket, sys, threading, time
@@ -16,8 +16,8 @@ def receive():
         counts.append(size)
 
 
-def send():
-    connection, piece = socket.create_connection((sys.argv[4], port)), bytes(1 << 20)
+def send(host):
+    connection, piece = socket.create_connection((host, port)), bytes(1 << 20)
     try:
         while True:
             connection.sendall(piece)
@@ -26,8 +26,8 @@ def send():
 
 
 time.sleep(max(0, start - time.time()))
-for work in [receive] * 3 + [send] * (3 if sys.argv[4:] else 0):
-    threading.Thread(target=work, daemon=True).start()
+for work, *arguments in [[receive]] * 3 + [[send, host] for host in sys.argv[4:]] * 3:
+    threading.Thread(target=work, args=arguments, daemon=True).start()
 time.sleep(1)
 counts.clear()
 time.sleep(seconds)

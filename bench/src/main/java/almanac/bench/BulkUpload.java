@@ -31,16 +31,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One upload of a file on disk, in one request or in parts. Without TLS the kernel sends the bytes. */
 final class BulkUpload {
     private static final int TIMEOUT_SECONDS = 3600;
     private static final int ATTEMPTS = 5;
     private static final int PACED_SLICES_PER_SECOND = 100;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private static final int ENCRYPTED_SLICE_BYTES = 4 << 20;
 
@@ -50,8 +53,8 @@ final class BulkUpload {
     private final List<HttpNode> senders;
     private final Findings findings;
     private final int paceSeconds;
-    private final long startNanos = System.nanoTime();
-    private final AtomicLong pacedBytes = new AtomicLong();
+        private final AtomicLong pacedBytes = new AtomicLong();
+    private volatile long startNanos = System.nanoTime();
     private volatile long lastByteNanos;
 
     /** The senders are threads' connections to one node. With a pace of 0 the file goes at full speed. */
@@ -127,6 +130,34 @@ final class BulkUpload {
         command.environment().remove("ALMANAC_CLI_JAVA_OPTIONS");
         command.environment().put("ALMANAC_TOKEN", cluster.adminToken());
         return replyOf(command.start());
+    }
+
+    /** Another machine sends the file. The clock starts when its upload is seen to be open, which misses the sender's start. */
+    Reply fromElsewhere(HttpNodes control) throws InterruptedException {
+        Optional<JsonNode> open = Optional.empty();
+        while (open.isEmpty()) {
+            Thread.sleep(POLL_INTERVAL);
+            open = control.replyTo(Request.get(table() + "/uploads"))
+                    .json()
+                    .path("uploads")
+                    .valueStream()
+                    .filter(upload -> upload.path("state").asString().equals("open"))
+                    .findFirst();
+        }
+        startNanos = System.nanoTime();
+        Request status = Request.get(
+                table() + "/uploads/" + open.get().path("upload").asString());
+        for (; ; Thread.sleep(POLL_INTERVAL)) {
+            JsonNode upload = control.call(status).json();
+            if (upload.has("error")) {
+                throw new BenchException("the upload failed: " + upload);
+            } else if (upload.path("state").asString().equals("open") || lastByteNanos == 0) {
+                lastByteNanos = System.nanoTime();
+            }
+            if (upload.has("result")) {
+                return new Reply(200, upload.path("result").toString().getBytes(UTF_8));
+            }
+        }
     }
 
     Reply withClient(ClusterConfig cluster, String idempotencyKey, FileFormat format) throws IOException {

@@ -42,8 +42,9 @@ final class CsvCommand implements Callable<Integer> {
             names = "--night",
             paramLabel = "N",
             converter = Count.class,
-            description = "With --changed, the night whose file to write. Default: 1, since 0 is the first file.")
-    int night = 1;
+            description = "Which file to write, where 0 is the first. Default: 0, or with --changed 1.")
+    @Nullable
+    Integer night;
 
     @Option(
             names = "--shape",
@@ -65,12 +66,12 @@ final class CsvCommand implements Callable<Integer> {
         if (shape != null && style != RowStyle.DIGITS) {
             throw new ParameterException(spec.commandLine(), "--shape takes no --row-style");
         }
-        Nights nights = changes.nights(night, rows, spec.commandLine());
+        int number = night != null ? night : changes.changed == null ? 0 : 1;
+        Nights nights = changes.nights(number, rows, spec.commandLine());
         Dataset dataset = new Dataset(
                 seed,
                 "bench",
                 Dataset.Shape.oneTable(rows, RowText.of(style, 0)).with(nights));
-        int number = nights == null ? 0 : night;
         if (shape == null) {
             new CsvFile(dataset, Dataset.HOT, number)
                     .write(file, Runtime.getRuntime().availableProcessors());

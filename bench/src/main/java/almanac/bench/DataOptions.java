@@ -3,6 +3,7 @@ package almanac.bench;
 import almanac.engine.core.FileFormat;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What the replaced table holds, and how its file is sent. */
@@ -72,6 +73,13 @@ final class DataOptions {
 
     @Option(names = "--client", description = "Send it with the Java client.")
     boolean client;
+
+    @Option(
+            names = "--elsewhere",
+            paramLabel = "NAME",
+            description = "Send no file, but wait for another machine's uploads of the table NAME-0/t0.")
+    @Nullable
+    String elsewhere;
 
     @Option(
             names = "--format",

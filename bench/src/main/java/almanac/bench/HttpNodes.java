@@ -44,9 +44,14 @@ final class HttpNodes {
 
     /** Blocks until the request has succeeded, or else throws. Don't call it on the loop. */
     Reply call(Request request) {
+        return replyTo(request).requireSuccess(request);
+    }
+
+    /** The same, but a refusal is a reply like any other. */
+    Reply replyTo(Request request) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.execute(() -> send(request, reply::complete));
-        return reply.join().requireSuccess(request);
+        return reply.join();
     }
 
     private HttpNode next() {

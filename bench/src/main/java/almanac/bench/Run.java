@@ -72,7 +72,10 @@ final class Run {
         this.data = data;
         this.loops = loops;
         this.csvFolder = csvFolder;
-        dataset = new Dataset(data.seed, "bench" + UUID.randomUUID().toString().substring(0, 6), shape);
+        String prefix = data.elsewhere != null
+                ? data.elsewhere
+                : "bench" + UUID.randomUUID().toString().substring(0, 6);
+        dataset = new Dataset(data.seed, prefix, shape);
         model = new Model(dataset, Placement.servingIds(cluster), findings);
         usage = new Usage(cluster);
         credentials = Credentials.of(cluster);
@@ -204,7 +207,9 @@ final class Run {
 
     void writeFile(int table, int file, int threads) throws IOException, InterruptedException {
         CsvFile csv = new CsvFile(dataset, table, file);
-        if (data.format == FileFormat.CSV) {
+        if (data.elsewhere != null) {
+            Files.write(fileOf(table, file), new byte[0]);
+        } else if (data.format == FileFormat.CSV) {
             csv.write(fileOf(table, file), threads);
         } else {
             Conversions.write(csv, data.format, fileOf(table, file), threads);
@@ -255,7 +260,9 @@ final class Run {
         table.uploadOpened();
         BulkUpload upload = new BulkUpload(csv, fileOf(number, csv.file()), senders, model.findings, paceSeconds);
         Reply reply;
-        if (data.curl) {
+        if (data.elsewhere != null) {
+            reply = upload.fromElsewhere(committers);
+        } else if (data.curl) {
             reply = upload.withCurl(cluster, key);
         } else if (data.cli) {
             reply = upload.withCommandLine(cluster);

@@ -22,7 +22,7 @@ final class Timeline {
         this.errorsBefore = findings.errors();
         StringJoiner header = new StringJoiner(",", "ended_epoch_seconds,keys,", ",errors\n");
         for (Series series : Series.values()) {
-            header.add("%1$s_count,%1$s_p99_ms,%1$s_p999_ms,%1$s_max_ms".formatted(series.key()));
+            header.add("%1$s_count,%1$s_p50_ms,%1$s_p99_ms,%1$s_p999_ms,%1$s_max_ms".formatted(series.key()));
         }
         Files.writeString(file, header.toString());
     }
@@ -30,7 +30,7 @@ final class Timeline {
     void add(Timings.Window window) throws IOException {
         StringJoiner row = new StringJoiner(",", Instant.now().getEpochSecond() + "," + window.keys() + ",", "\n");
         for (Timings.Summary summary : window.series()) {
-            row.add(Report.format("%d,%.1f,%.1f,%.1f", summary.count(), summary.p99(), summary.p999(), summary.max()));
+            row.add(Report.format("%d,%.1f,%.1f,%.1f,%.1f", summary.count(), summary.p50(), summary.p99(), summary.p999(), summary.max()));
         }
         Map<String, Long> errors = findings.errors();
         row.add(errors.entrySet().stream()

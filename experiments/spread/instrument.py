@@ -1,0 +1,114 @@
+#!/usr/bin/env python3
+"""Adds a trace to a copy of the sources: instrument.py TREE. A process with TRACE_DIR set writes `trace-PID` there.
+
+    M MICROS EVENT DETAIL            a step of a table whose tenant begins with "hot"
+    W MICROS MILLIS TURN_MILLIS ID   a task of an upload or a copy waited for 5 ms or more, so long of that for the engine's turn
+    S ID STACK                       where that was
+
+With TRACE_ALL, any task's wait of over 60 ms is logged too.
+"""
+import pathlib, re, sys
+
+tree = pathlib.Path(sys.argv[1])
+(tree / "engine/src/main/java/almanac/engine/core/Trace.java").write_text(r'''package almanac.engine.core;
+
+import java.util.concurrent.*;
+
+public final class Trace {
+    private static final String DIR = System.getenv("TRACE_DIR");
+    private static final boolean ALL = System.getenv("TRACE_ALL") != null;
+    private static final BlockingQueue<Object[]> QUEUE = new LinkedBlockingQueue<>(100_000);
+    /** The threads that work on a traced table. */
+    private static final ThreadLocal<Boolean> TRACED = new ThreadLocal<>();
+
+    static {
+        if (DIR != null) {
+            Thread.ofPlatform().daemon().name("trace").start(Trace::write);
+        }
+    }
+
+    public static boolean mark(TableName table, String event, long detail) {
+        if (DIR == null || !table.tenant().startsWith("hot")) {
+            return false;
+        }
+        QUEUE.offer(new Object[] {"M " + micros() + " " + event + " " + detail});
+        return true;
+    }
+
+    public static void follow(TableName table, String event, long detail) {
+        if (mark(table, event, detail)) {
+            TRACED.set(true);
+        }
+    }
+
+    public static void waited(long beganNanos, long doneNanos) {
+        long now = System.nanoTime();
+        if ((now - beganNanos > 5_000_000 && TRACED.get() != null) || (ALL && now - beganNanos > 60_000_000)) {
+            long micros = (now - beganNanos) / 1000;
+            QUEUE.offer(new Object[] {"W " + (micros() - micros) + " " + micros / 1000 + " " + (now - doneNanos) / 1_000_000, new Throwable()});
+        }
+    }
+
+    private static long micros() {
+        var now = java.time.Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    private static void write() {
+        try (var out = new java.io.PrintWriter(DIR + "/trace-" + ProcessHandle.current().pid())) {
+            var known = new java.util.HashMap<String, Integer>();
+            for (; ; Thread.sleep(200)) {
+                for (Object[] next; (next = QUEUE.poll()) != null; ) {
+                    out.println(next.length == 1 ? next[0] : next[0] + " " + known.computeIfAbsent(stack((Throwable) next[1]), text -> {
+                        out.println("S " + known.size() + " " + text);
+                        return known.size();
+                    }));
+                }
+                out.flush();
+            }
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static String stack(Throwable at) {
+        var text = new StringBuilder();
+        for (StackTraceElement frame : at.getStackTrace()) {
+            String name = frame.getClassName();
+            if (name.startsWith("almanac") && !name.matches(".*(Scheduler|Trace|\\.Node|Tasks)")) {
+                text.append(name.substring(name.lastIndexOf('.') + 1)).append('.').append(frame.getMethodName().replace("lambda$", "")).append(' ');
+            }
+        }
+        return text.toString();
+    }
+}
+''')
+
+
+def edit(name, pattern, replacement):
+    for path in tree.glob(f"*/src/main/**/{name}.java"):
+        text, count = re.subn(pattern, replacement.replace("Trace.", "almanac.engine.core.Trace."), path.read_text(), count=1)
+        if count:
+            return path.write_text(text)
+    print(f"not traced: {pattern} in {name}", file=sys.stderr)
+
+
+edit("TaskScheduler", r"(?s)held.unlock\(\);\s*try \{\s*future.handle\(\(_, _\) -> true\).join\(\);(.*?held.lock\(\);\s*\})",
+     r"long began = System.nanoTime(), done; held.unlock(); try { done = future.handle((_, _) -> System.nanoTime()).join();\1 Trace.waited(began, done);")
+edit("PartUploads", r"Outcome outcome = earlierOrAdmit\(table, request, id\);", r'Trace.follow(table, "part-begun", number); \g<0>')
+edit("PartUploads", r"arrivals.note\(number, part\);", r'\g<0> Trace.mark(table, "part-saved", number);')
+edit("PartUploads", r"Request request = Request.of\(caller, new Finish\(id, parts\)\);", r'Trace.mark(table, "commit-asked", parts); \g<0>')
+edit("UploadWorkflow", r"checkSize\(parts\);", r'Trace.follow(upload.table(), "build", 0); \g<0>')
+edit("UploadWorkflow", r"Prepared work = staged\(built.*\);", r'Trace.follow(upload.table(), "built", 0); \g<0>')
+edit("UploadWorkflow", r"Outcome outcome = send\(work, pins.*\);", r'Trace.mark(upload.table(), "rebased", 0); \g<0> Trace.mark(upload.table(), "swapped", 0);')
+edit("StagedFiles", r"(sets.releaseFile\(file, before\);\s*\})\s*return await\(held, opening\);",
+     r'\1 boolean is = await(held, opening); Trace.mark(stage.table(), "fetched", 0); return is;')
+edit("StagedFiles", r"held.sets.add\(index\);", r'\g<0> Trace.mark(index.table(), "index-asked", 0);')
+edit("StagedFiles", r"routes.plan\(index.table\(\), index.set\(\).files\(\)\)\)\);", r'\g<0> Trace.mark(index.table(), "indexed", 0);')
+edit("Follower", r"copy.wanted = wanted;", r'\g<0> if (wanted != null) { Trace.mark(name, "heard", wanted.get().version()); }')
+edit("PropagationWorkflow", r"copy.publish\(next\);", r'\g<0> Trace.mark(copy.name, "shown", view.version());')
+edit("PropagationWorkflow", r"private Next fetch\(\) \{", r'\g<0> Trace.follow(copy.name, "slow-way", target.version());')
+edit("EditTraffic", r"boolean replaced = run.dataset.isReplaced\(edit.table\(\)\);",
+     r'\g<0> if (replaced) { Trace.mark(almanac.engine.core.TableName.parse(run.dataset.name(0)), "acknowledged", version); }')
+edit("Run", r"long liveNanos = System.nanoTime\(\);",
+     r'\g<0> Trace.mark(almanac.engine.core.TableName.parse(dataset.name(0)), "live", uploaded.reply().path("version").asLong());')
