@@ -1,0 +1,94 @@
+# Where the time goes on many machines
+
+A model designed, wrote and measured this. It follows [the runs of 0.3.0](cluster-limits.md).
+
+## The questions for separate machines
+
+On one host no link is a limit, no table has 18 holders, and all nodes stall together. The build after 0.3.0 has never run anywhere else.
+
+1. With 300 million rows under the load, when does each machine finish each phase, and what does it do until then?
+2. Which step makes an edit late on its last holder: the acknowledgement, the feed, the read of its pack, or the holder's own machine?
+3. How much of a lookup's tail is its second hop, and what could one hop reach at best?
+4. What breaks under the mixed load, with a billion rows, with ten replaces at once, and with a node that is killed, frozen or slow?
+5. What do the changes that follow from those answers gain, in turn with the build before them?
+
+## The machines
+
+Forty virtual machines ran 3 pointer nodes, 2 committers, 6 store nodes, 20 serving nodes, 4 builders, 3 generators, one observer of the replaced table and one sender. The builders and the sender had 8 cores, and the others 4.
+[The scripts](../experiments/spread/README.md) log each machine's cores, link and disk, and a build with a trace logs each step. The table was in 16 shards on 18 holders.
+
+**The hosts were shared, and much busier than for 0.3.0.** They withheld 0.5 cores from the average serving machine, and about 2 of 4 from three of those and from one store. So these figures can't be set beside the earlier ones.
+The links are tunnels that the machines' own cores run.
+
+| Bare, before the runs | |
+|---|---|
+| The sender to the four builders | 578 MB/s |
+| A store's link, both ways at once | 135 to 292 MB/s, with a mean of 233 |
+| A serving node's link, likewise | 58 to 425, with a median of 255 |
+| A store's disk, with a sync | 280 to 429 MB/s |
+| An echo to the serving nodes, during the replaces | 3.9 ms at the median, and 34 at p99. To the two worst, 12 and 54 |
+
+## The first table: fdf5a5f0
+
+300 million rows (8.1 GB) went by `almanac upload`, under the whole load. None of 70 million answers was wrong or lost.
+
+| | Seconds | How it is counted |
+|---|---|---|
+| **From the command's start to live on every holder** | **19.9**; the three runs took 19.9, 18.5 and 20.9 | |
+| The limit of the sender's link | 5.7 | The file packs to 3.3 GB |
+| The limit of the stores' links | 5.0 for the two replicas that are awaited, and 7.5 for all three | 3.5 GB of row files, over six nodes at their mean rate |
+| The limit of the sender's cores | 7.8 | It takes 62 core-seconds, of which zstd takes 41 |
+
+These are seconds from the start, as the median of the three runs.
+
+| Phase | Machines | Half had finished | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| The first part begins | 4 builders | 1.2 | 1.3 | 1.3 | The command's start |
+| The last byte leaves | 1 sender | | | 15.0 | It waited for the stores. In two runs it also sent 6.4 and 7.5 GB, since it had stopped packing |
+| Parts are saved | 4 builders | 15.1 | 15.5 | 15.5 | They waited for the stores |
+| All replicas are written | 6 stores | 15.6 | 19.4 | 19.4 | A slower machine, which nobody awaits |
+| Shards are fetched | 18 holders | 16.1 | 18.9 | 19.7 | Slower machines |
+| Shards are indexed | 18 holders | 17.1 | 18.9 | 21.1 or later | The same. The commit needs two of each shard's three holders, and two slow ones shared their shards |
+| The rebase and the swap | 1 builder | | | 19.6 | It waited for that index, and then took 0.6 |
+| Live | 18 holders | 19.6 | 19.8 | 19.9 | Slower machines |
+
+Each machine's cores did the following until 90% of the holders had their shards. "Sending" is all processor time outside the node, which is nearly all the tunnel's.
+
+| Role | Computing | Sending | Withheld by the host | Waiting for the disk | Idle | Its link, MB/s in | What it waited for |
+|---|---|---|---|---|---|---|---|
+| Sender | 28% | 9% | 2% | 0 | 61% | 334 out | Its 40 parts in flight |
+| Builder | 17% | 8% | 12% | 0 | 63% | 83 | A part spent 52% of its time on its put, 41% on its bytes and 7% on round trips. With packing on, the put took 82% |
+| Store | 18% | 21% | 22% | 1% | 38% | 89 | Its cores: 1.7 threads were queued on average. The disk was busy for 19% of the time |
+| Serving node | 21% | 14% | 14% | 0 | 51% | 28 | Files. On the slowest, 4 threads were queued |
+
+| Single requests, ms; the worst 10 s of the median run | Typical | Slowest 1% | At rest | Target |
+|---|---|---|---|---|
+| A lookup in the replaced table | 9.3 | **94** | 5.3 and 56 | The echo's 34, plus 2 |
+| A lookup in another, from the worst generator | 18 | **72** | 13 and 70 | The same |
+| An edit of the replaced table is acknowledged | 32 | 130 | 21 and 58 | |
+| It is visible on all 18 holders | 202 | **774** | 129 and 287 | 100 |
+| An edit of another table is visible | 73 | **320** | 58 and 221 | 100 |
+
+An edit's way to its holders had two steps. A holder heard of the commit when the client did, and 66 ms later at p99. It showed it 17 ms after that, but **the last holder took 96 ms at the median**, which is eight of that machine's echoes.
+A holder that was still taking one commit when the next came skipped to the newest. It then read that snapshot, and only after that the files of the commits between. So an edit waited for up to four reads in a row.
+
+## At the limits: fdf5a5f0
+
+These had the load's rates on 24,000 tables. Each is one run, and no answer was wrong or lost.
+
+| A fault from the 4th second to the 16th | Live, s | The longest edit, s: replaced table, others |
+|---|---|---|
+| A committer frozen | 16.2 | **1.6, 1.7** |
+| A committer ten times slower | 16.0 | 0.8, 0.95 |
+| A committer killed | 16.6 | 0.6, 0.9 |
+| The pointer leader killed | 15.0 | 0.8, **1.0** |
+| The pointer leader frozen | 14.5 | 0.5, 0.5 |
+| A serving node frozen; ten times slower | 16.9, when it woke; 14.2 | 0.1, 0.2; 0.2, 0.3 |
+| A store node ten times slower | 17.1 | 0.3, 0.4 |
+| A builder killed | 14.0 | 0.1, 0.2 |
+
+Lookups went through the Java client, and none failed during a fault. Before the first, one generator had 2,284 lookups refused with `too_many_requests` while the new processes warmed up. Its busiest table waited 1.6 s, which was not traced.
+
+The frozen committer was seen after 0.4 s. Its successor's four cores were then full for 2.5 s, and **the compilers took a third of them**, while the threads that commit queued for as long as they ran.
+
+A billion rows took 62 s. Their sender had lost 2.8 of its 8 cores to its host, and set the pace for 53 s. The index took 4.3 s on the median holder.
