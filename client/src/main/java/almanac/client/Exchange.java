@@ -168,11 +168,13 @@ final class Exchange {
     private void send(long now) {
         endResending();
         if (!open.isEmpty()) {
+            boolean failsOver = false;
             if (open.stream().noneMatch(this::isInLine)) {
                 open.forEach(silent -> silent.node().suspect());
-                isResending = transport.resends(call).tryTake(call.table());
+                failsOver = savesOnlyElsewhere();
+                isResending = !failsOver && transport.resends(call).tryTake(call.table());
             }
-            if (!isResending) {
+            if (!isResending && !failsOver) {
                 nextAttemptNanos = now + ThreadLocalRandom.current().nextLong(patienceNanos / 2, patienceNanos);
                 return;
             }
@@ -184,6 +186,14 @@ final class Exchange {
             return;
         }
         beginAttempt(now);
+    }
+
+    /** That is no outage, and an edit that waited for a turn would only stay with a frozen node for longer. */
+    private boolean savesOnlyElsewhere() {
+        long nanos = transport.options().patience().toNanos();
+        return call.edited() != null
+                && transport.hasSavingNode()
+                && open.stream().noneMatch(silent -> silent.node().hasSavedWithin(nanos));
     }
 
     private boolean isInLine(Attempt attempt) {

@@ -65,14 +65,15 @@ final class HttpNode {
      * elsewhere too would only lengthen the line, until every edit is late.
      */
     boolean isWorkingOff(long sinceNanos, long patienceNanos) {
-        long now = System.nanoTime();
-        return now - savedAtNanos < patienceNanos && now - sinceNanos < 2 * slowestSaveNanos;
+        return hasSavedWithin(patienceNanos) && System.nanoTime() - sinceNanos < 2 * slowestSaveNanos;
+    }
+
+    boolean hasSavedWithin(long nanos) {
+        return slowestSaveNanos > 0 && System.nanoTime() - savedAtNanos < nanos;
     }
 
     boolean savesPromptly(long patienceNanos) {
-        return System.nanoTime() - savedAtNanos < patienceNanos
-                && slowestSaveNanos > 0
-                && slowestSaveNanos < patienceNanos / 2;
+        return hasSavedWithin(patienceNanos) && slowestSaveNanos < patienceNanos / 2;
     }
 
     /** For a node that says that it is slow. It {@link #sitsOut} like a new one, and the few calls that it gets show when it is well. */

@@ -95,6 +95,11 @@ final class Transport {
                 .anyMatch(node -> node.savesPromptly(options.patience().toNanos()));
     }
 
+    boolean hasSavingNode() {
+        return nodes.stream()
+                .anyMatch(node -> node.hasSavedWithin(options.patience().toNanos()));
+    }
+
     int nodeCount() {
         return nodes.size();
     }

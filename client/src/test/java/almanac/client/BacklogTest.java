@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,6 +121,36 @@ class BacklogTest {
             assertThat(List.of(turns.tryTake(PRICES), turns.tryTake(PRICES))).containsExactly(true, false);
         } finally {
             transport.close();
+        }
+    }
+
+    @Test
+    void editLeavesAFrozenNodeWithoutATurnWhileAnotherSaves() {
+        try (FakeHttpNode frozen = new FakeHttpNode(request -> Answer.STALL);
+                FakeHttpNode well = new FakeHttpNode(request -> SAVED)) {
+            Transport transport = new Transport(List.of(frozen.url(), well.url()), "secret", ClientOptions.DEFAULT);
+            try {
+                takeAllTurnsOfWrites(transport);
+                HttpNode saving = Stream.generate(() -> transport.choose(List.of()))
+                        .filter(each -> each.url().equals(well.url()))
+                        .findFirst()
+                        .orElseThrow();
+                Table table = new Table(transport, transport.seen(), PRICES);
+                CompletableFuture<?> edits = CompletableFuture.runAsync(
+                        () -> {
+                            while (frozen.requests.isEmpty()) {
+                                table.delete("k");
+                            }
+                        },
+                        callers);
+                await(() -> {
+                    saving.noteSaved(1);
+                    return edits.isDone();
+                });
+                assertThat(edits).isCompleted();
+            } finally {
+                transport.close();
+            }
         }
     }
 
