@@ -142,7 +142,7 @@ final class Packing {
         boolean staysPacked = hasPackersToSpare(rate);
         packedRate = packs && phase != Phase.SETTLING ? rate : packedRate;
         windowsLeft = 1;
-        boolean won = packs ? isPackingBetter(rate, rateToBeat) : !isPackingBetter(rateToBeat, rate);
+        boolean won = packs ? staysPacked || isPackingBetter(rate, rateToBeat) : !isPackingBetter(rateToBeat, rate);
         if (phase == Phase.SETTLING && !packs) {
             phase = Phase.GLANCING;
         } else if (phase == Phase.SETTLING || (phase == Phase.GLANCING && won)) {

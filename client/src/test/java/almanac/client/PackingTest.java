@@ -60,6 +60,24 @@ class PackingTest {
         assertThat(packedShare(200, 1500, 4000)).isOne();
     }
 
+    /** The first packers are slow, beside the compiler. Later the cluster sets the pace, unevenly, whichever way is tried. */
+    @Test
+    void packersWithTimeToSpareWinBackTheLinkThoughTheirTrialIsUnlucky() {
+        packedShare(550, 300, 600);
+        assertThat(packing.packs()).isFalse();
+
+        int packed = 0;
+        packing.callBegan();
+        for (int piece = 0; piece < 28_000; piece++) {
+            boolean packs = packing.packs();
+            packed += packs ? 1 : 0;
+            nowNanos += 250_000_000 / (packs ? 430 : 520);
+            packerNanos += packs ? 250_000_000 / 1500 : 0;
+            packing.sent(250_000);
+        }
+        assertThat(packed / 28_000.0).isGreaterThan(0.75);
+    }
+
     @Test
     void manyPackersBeatALinkThatIsFastForOne() {
         assertThat(packedShare(700, 1500, 8000)).isGreaterThan(0.9);
