@@ -318,6 +318,8 @@ final class Lane {
         }
         if (rows.stale()) {
             avoid(carrier, lookup, UNWELL_NANOS);
+        } else if (problem == null && lookup.trouble != null && carrier instanceof Link link) {
+            followIfAhead(link, lookup, rows.version());
         }
         if (problem == null && !learn(lookup, rows)) {
             repeat(lookup, 0);
@@ -352,8 +354,8 @@ final class Lane {
                 if (Rests.isOverQuota(problem)) {
                     lookup.trouble().overQuota = problem;
                 }
-            } else {
-                avoid(carrier, lookup, problem.code().equals("version_not_reached") ? BEHIND_NANOS : UNWELL_NANOS);
+            } else if (!isOfLag(problem)) {
+                avoid(carrier, lookup, UNWELL_NANOS);
             }
             stopCountingOn(carrier, lookup);
             return;
@@ -366,6 +368,22 @@ final class Lane {
             repeat(lookup, again.given());
         } else {
             fail(lookup, problem);
+        }
+    }
+
+    private static boolean isOfLag(@Nullable Problem problem) {
+        return problem != null && problem.code().equals("version_not_reached");
+    }
+
+    /**
+     * For an answer that a lookup has got elsewhere than it first asked. The table's next lookups need the newest version that the
+     * client has seen, and only the copy that gave it is sure to have it.
+     */
+    private void followIfAhead(Link link, PendingLookup lookup, long version) {
+        TableName table = lookup.query.table();
+        if ((version > lookup.seen || isOfLag(lookup.lastProblem())) && version >= seen.known(table).seen()) {
+            routeOf(lookup).prefer(link.target(), BEHIND_NANOS);
+            routes.forgetPreferred(table);
         }
     }
 

@@ -78,10 +78,18 @@ final class Route {
      * @param awayNanos for how long, if that means leaving the client's zone
      */
     void avoid(Routes.Target target, long awayNanos) {
-        int index = targets.indexOf(target);
+        moveTo(targets.indexOf(target), 1, awayNanos);
+    }
+
+    /** As {@link #avoid}, but to that very copy. */
+    void prefer(Routes.Target target, long awayNanos) {
+        moveTo(targets.indexOf(target), 0, awayNanos);
+    }
+
+    private void moveTo(int index, int steps, long awayNanos) {
         if (index >= 0) {
             returnAtNanos = System.nanoTime() + awayNanos;
-            preferred = (index + 1) % targets.size();
+            preferred = (index + steps) % targets.size();
         }
     }
 

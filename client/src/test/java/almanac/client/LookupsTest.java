@@ -139,7 +139,7 @@ class LookupsTest extends FakeCluster {
             copy.version = copies.indexOf(copy) + 2L;
             lookups.get(new Query(PRICES, List.of("connect"), copy.version));
         }
-        // Lookups that no copy can meet keep moving the table's preferred copy.
+        // Lookups that no copy can meet keep going round them.
         List<CompletableFuture<Rows>> unmet = Stream.generate(() -> new Query(PRICES, List.of("never"), 99))
                 .limit(20)
                 .map(lookups::getAsync)
@@ -151,6 +151,27 @@ class LookupsTest extends FakeCluster {
                     .doesNotHaveDuplicates();
         }
         assertThat(unmet).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void tableStaysWithTheCopyThatGaveItsNewestVersionWhileALaterOneIsAwaited() {
+        placement.put(PRICES.toString(), List.of("a", "b", "c"));
+        lookups = almanac.openLookups(PATIENT);
+        for (FakeCopy copy : copies) {
+            copy.version = copies.indexOf(copy) + 2L;
+            lookups.get(new Query(PRICES, List.of("connect"), copy.version));
+        }
+        CompletableFuture<Rows> unmet = lookups.getAsync(new Query(PRICES, List.of("never"), 99));
+        await(() -> copies.stream().allMatch(copy -> wasAskedFor(copy, "never")));
+
+        IntStream.range(0, 300).forEach(round -> lookups.get(PRICES, "k"));
+
+        assertThat(copies).filteredOn(copy -> wasAskedFor(copy, "k")).containsExactly(copies.get(2));
+        assertThat(unmet).isNotDone();
+    }
+
+    private static boolean wasAskedFor(FakeCopy copy, String key) {
+        return copy.lookups.stream().anyMatch(words -> words.get(3).equals(key));
     }
 
     @Test
