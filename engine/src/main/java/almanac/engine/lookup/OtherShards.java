@@ -205,16 +205,17 @@ final class OtherShards {
         return shares;
     }
 
-    /** A sound and quick holder comes first, then one in this zone, then the one with the most of the shards, then this node's favourite. */
+    /** A sound holder comes first, then a near one, a quick one, the one with the most of the shards, and this node's favourite. */
     private long cost(String holder, Asking asking, BitSet open, long nowMillis) {
         Members members = node.members();
-        long doubt = (members.isLive(holder) ? 0 : 1 << 16)
-                + 2L * delays.rankOf(holder, nowMillis)
+        boolean isAiling = members.isSlow(holder) || delays.of(holder, nowMillis) >= HEAD_START_MILLIS;
+        long doubt = members.isLive(holder) ? isAiling ? 1 : 0 : 2;
+        long distance = members.sides().distanceTo(holder).ordinal();
+        long delay = 2L * delays.rankOf(holder, nowMillis)
                 + (members.isFitFor(holder, asking.call().set()) ? 0 : 1);
-        boolean isNear = members.zoneOf(holder).equals(members.zoneOf(node.id()));
         int lacking = open.length() - heldAmong(open, holder, asking.sharding()).cardinality();
         int favour = (holder.hashCode() * 0x9E3779B9 + node.id().hashCode()) * 0x85EBCA6B >>> 16;
-        return doubt << 40 | (isNear ? 0 : 1L << 32) | (long) lacking << 16 | favour;
+        return doubt << 48 | distance << 40 | delay << 32 | (long) lacking << 16 | favour;
     }
 
     private static BitSet heldAmong(BitSet shards, String holder, Sharding sharding) {
