@@ -54,6 +54,7 @@ final class Follower {
 
     private final Set<Copy> behind = new LinkedHashSet<>();
     private final PackReads packReads;
+    private final CommitQueues queues;
     private final Permits counting;
     private Phase phase = Phase.BEFORE_BARRIER;
     private boolean hasBegunRun;
@@ -78,12 +79,14 @@ final class Follower {
         this.freshness = freshness;
         this.loads = loads;
         this.packReads = loads.packReads(begun -> catchUp(begun.copy, begun));
+        this.queues = loads.queues(packReads);
         this.counting = new Permits(scheduler, 1);
     }
 
     /** {@code beginRun} comes between the first barrier and the loads that rest on it. */
     void start(Runnable beginRun) {
         catalog.onChange(this::changed);
+        catalog.onOvertaken(this::overtaken);
         catalog.followClosely();
         Tasks.repeat(scheduler, "freshness", Freshness.BARRIER_MILLIS, () -> passBarrier(beginRun));
     }
@@ -195,6 +198,23 @@ final class Follower {
         }
     }
 
+    private void overtaken(String key) {
+        if (key.startsWith(Pointer.FAMILY.prefix())) {
+            String name = key.substring(key.indexOf('/') + 1);
+            enqueue(copies.get(TableName.parse(name)), existing(name));
+        }
+    }
+
+    private void enqueue(@Nullable Copy copy, @Nullable Versioned<Pointer> pointer) {
+        if (copy != null && pointer != null && takesCommits(copy)) {
+            queues.add(copy, pointer, freshness.mirrorAsOfMillis());
+        }
+    }
+
+    private static boolean takesCommits(Copy copy) {
+        return copy.loaded() != null && copy.sleeper == null && copy.floors.isInMirror(copy.name);
+    }
+
     /** Every commit comes through here, so it reads the mirror as little as it can. */
     private void follow(TableName name, boolean placementChanged) {
         Copy copy = copies.get(name);
@@ -205,6 +225,9 @@ final class Follower {
         boolean holds = (!placementChanged && copy != null && copy.wanted != null)
                 || holders.all(name).contains(self);
         Copy lagging = fallBehind(name, holds);
+        if (copy != null && (lagging == null ? behind.contains(copy) : queues.has(copy))) {
+            enqueue(copy, copy.wanted);
+        }
         if (lagging != null) {
             lagging.heat.touch();
             carryOn(lagging);
@@ -263,12 +286,11 @@ final class Follower {
                 && copy.wanted.generation() == loaded.generation()) {
             // Nothing is left that waits.
             catchUp(copy, null);
-        } else if (copy.loaded() != null
-                && copy.sleeper == null
-                && copy.wanted != null
-                && copy.wanted.get().snapshot().address() instanceof Address.Packed snapshot
-                && copy.floors.isInMirror(copy.name)) {
-            packReads.add(loads.begin(copy), snapshot);
+        } else if (copy.wanted != null
+                && copy.wanted.get().snapshot().address() instanceof Address.Packed
+                && takesCommits(copy)
+                && !queues.has(copy)) {
+            packReads.add(loads.begin(copy));
         } else {
             scheduler.start("propagate", () -> catchUp(copy, null));
         }
@@ -278,7 +300,8 @@ final class Follower {
         if (copy.sleeper != null) {
             dormancy.restore(copy);
         }
-        loads.catchUp(copy, begun);
+        loads.catchUp(copy, begun, queues);
+        queues.forget(copy);
         if (copy.wanted == null) {
             copies.remove(copy);
         }

@@ -36,6 +36,7 @@ final class Loads {
     private final Damage damage;
     private final Consumer<Copy> loadShards;
     private final Permits firstLoads;
+    private final long queuedBytes;
 
     /** How many copies may {@link PropagationWorkflow#readAhead} at once. */
     final int mostReadAhead;
@@ -55,12 +56,13 @@ final class Loads {
         this.awaited = awaited;
         this.hot = hot;
         this.damage = damage;
+        this.queuedBytes = cacheBytes / 16;
         this.mostReadAhead = Math.clamp(cacheBytes / READ_AHEAD_BYTES, MIN_AT_ONCE, MOST_READ_AHEAD);
         this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
     }
 
     /** Returns once the copy is at the pointer that it wants, or wants none and holds nothing. A workflow that was {@code begun} comes first. */
-    void catchUp(Copy copy, @Nullable PropagationWorkflow begun) {
+    void catchUp(Copy copy, @Nullable PropagationWorkflow begun, CommitQueues queues) {
         if (begun != null && !attempt(copy, begun)) {
             scheduler.sleep(RETRY_MILLIS);
         }
@@ -73,7 +75,9 @@ final class Loads {
                 copy.step = null;
                 return;
             }
-            boolean done = copy.view() == null ? firstLoads.with(() -> attempt(copy, null)) : attempt(copy, null);
+            boolean done = copy.view() == null
+                    ? firstLoads.with(() -> attempt(copy, null))
+                    : attempt(copy, begin(copy, queues.take(copy)));
             if (!done) {
                 scheduler.sleep(RETRY_MILLIS);
             }
@@ -86,8 +90,23 @@ final class Loads {
         return new PackReads(scheduler, files.store(), run);
     }
 
+    CommitQueues queues(PackReads reads) {
+        return new CommitQueues(scheduler, reads, queuedBytes);
+    }
+
     PropagationWorkflow begin(Copy copy) {
         return new PropagationWorkflow(files, hot, copy, requireNonNull(copy.wanted), freshness.mirrorAsOfMillis());
+    }
+
+    /** The copy may have been withdrawn, or been given other shards, while those commits were awaited. */
+    private @Nullable PropagationWorkflow begin(Copy copy, CommitQueues.@Nullable Arrived arrived) {
+        if (arrived == null || copy.view() == null || copy.hasNewShare) {
+            return null;
+        }
+        PropagationWorkflow workflow =
+                new PropagationWorkflow(files, hot, copy, arrived.target(), arrived.asOfMillis());
+        workflow.prepare(arrived.commits());
+        return workflow;
     }
 
     private boolean attempt(Copy copy, @Nullable PropagationWorkflow begun) {

@@ -1,5 +1,8 @@
 package almanac.engine.copy;
 
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.catalog.Pointer;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.StoredFiles;
@@ -9,8 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the commits that one answer of the feed brings. Those of one pack lie side by side, so they share a read. The thread that ends
@@ -23,7 +28,23 @@ final class PackReads {
 
     private static final int MOST_BYTES = 128 << 10;
 
-    private record Wanted(PropagationWorkflow workflow, Address.Packed snapshot, int start, int end) {}
+    /** It is read for a workflow that has begun, or else for whoever waits for {@code result}. */
+    private record Wanted(
+            Pointer pointer,
+            @Nullable PropagationWorkflow workflow,
+            @Nullable CompletableFuture<Optional<CommitBytes>> result) {
+        Address.Packed snapshot() {
+            return (Address.Packed) pointer.snapshot().address();
+        }
+
+        int start() {
+            return snapshot().offset() - pointer.freshBytes();
+        }
+
+        int end() {
+            return snapshot().offset() + pointer.snapshot().length();
+        }
+    }
 
     private static final Comparator<Wanted> BY_PLACE = Comparator.<Wanted>comparingLong(
                     wanted -> wanted.snapshot().claim())
@@ -42,13 +63,20 @@ final class PackReads {
         this.run = run;
     }
 
-    void add(PropagationWorkflow workflow, Address.Packed snapshot) {
-        int start = snapshot.offset() - workflow.target.freshBytes();
-        gathered.add(new Wanted(
-                workflow,
-                snapshot,
-                start,
-                snapshot.offset() + workflow.target.snapshot().length()));
+    /** Its target's snapshot must be in a pack. */
+    void add(PropagationWorkflow workflow) {
+        gather(new Wanted(workflow.target, workflow, null));
+    }
+
+    /** The same for a commit that no workflow has begun. Empty if the read fails. */
+    CompletableFuture<Optional<CommitBytes>> read(Pointer pointer) {
+        CompletableFuture<Optional<CommitBytes>> result = new CompletableFuture<>();
+        gather(new Wanted(pointer, null, result));
+        return result;
+    }
+
+    private void gather(Wanted wanted) {
+        gathered.add(wanted);
         if (gathered.size() == 1) {
             scheduler.start("read commits", this::readGathered);
         }
@@ -76,19 +104,26 @@ final class PackReads {
 
     private void read(List<Wanted> neighbours) {
         Wanted first = neighbours.getFirst();
-        PropagationWorkflow leading = first.workflow();
+        Pointer leading = first.pointer();
         CompletableFuture.completedFuture(neighbours.getLast().end() - first.start())
-                .thenCompose(length -> store.range(
-                        leading.target.snapshot(), -leading.target.freshBytes(), length, ObjectStore.Lane.PROMPT))
+                .thenCompose(length ->
+                        store.range(leading.snapshot(), -leading.freshBytes(), length, ObjectStore.Lane.PROMPT))
                 .whenComplete((bytes, _) -> {
                     ArrayDeque<PropagationWorkflow> ready = new ArrayDeque<>(neighbours.size());
                     for (Wanted wanted : neighbours) {
-                        if (bytes != null) {
-                            wanted.workflow().prepare(bytes, wanted.start() - first.start());
+                        CommitBytes commit = bytes == null
+                                ? null
+                                : new CommitBytes(wanted.pointer(), bytes, wanted.start() - first.start());
+                        if (wanted.workflow() == null) {
+                            requireNonNull(wanted.result()).complete(Optional.ofNullable(commit));
+                        } else {
+                            wanted.workflow().prepare(commit == null ? List.of() : List.of(commit));
+                            ready.add(wanted.workflow());
                         }
-                        ready.add(wanted.workflow());
                     }
-                    Tasks.startEach(scheduler, "propagate", ready, run);
+                    if (!ready.isEmpty()) {
+                        Tasks.startEach(scheduler, "propagate", ready, run);
+                    }
                 });
     }
 }

@@ -24,9 +24,7 @@ import almanac.format.snapshot.Base;
 import almanac.format.snapshot.Snapshot;
 import almanac.format.snapshot.Table;
 import almanac.format.view.TableView;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class PropagationWorkflow {
     /** Thousands of copies read ahead at once, so each may take only this much for its snapshot, its base and its files. */
     private static final int READ_AHEAD_BYTES = 4 << 10;
-
-    private static final byte[] NO_BYTES = {};
 
     enum Step {
         PLAN,
@@ -64,10 +60,9 @@ final class PropagationWorkflow {
     private final CopyState.@Nullable Loaded held;
     private final HeldFiles heldFiles;
     private final Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
-    /** The snapshot and the files that were committed with it. */
-    private byte[] fresh = NO_BYTES;
+    /** The commits whose bytes are at hand. */
+    private List<CommitBytes> fresh = List.of();
 
-    private int freshStart;
     private byte @Nullable [] snapshotBytes;
     private @Nullable Plan plan;
     private @Nullable Next prepared;
@@ -101,14 +96,16 @@ final class PropagationWorkflow {
     }
 
     /**
-     * Does all that takes no task, on the thread that has read the snapshot and its fresh files, which are in {@code bytes} from
-     * {@code start} on. After a commit of edits, {@link #run} is then left only to publish the view.
+     * Does all that takes no task, on the thread that has read the commits that lead to the target. After commits of edits,
+     * {@link #run} is then left only to publish the view.
      */
-    void prepare(byte[] bytes, int start) {
+    void prepare(List<CommitBytes> commits) {
         try {
-            fresh = bytes;
-            freshStart = start;
-            byte[] stored = requireNonNull(fromFresh(target.snapshot()));
+            fresh = commits;
+            byte[] stored = fromFresh(target.snapshot());
+            if (stored == null) {
+                return;
+            }
             Snapshot.Start snapshot = Snapshot.Start.decode(stored);
             Base known = held == null || takesShare ? null : held.base().getIfSound(snapshot.base());
             prepared = known == null
@@ -272,7 +269,7 @@ final class PropagationWorkflow {
             return CompletableFuture.completedFuture(false);
         }
         plan = planned;
-        files.stream().filter(file -> startInFresh(file) < 0).forEach(file -> fetches.put(file, openFiles.read(file)));
+        files.stream().filter(file -> commitWith(file) == null).forEach(file -> fetches.put(file, openFiles.read(file)));
         return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture[]::new))
                 .thenApply(_ -> true);
     }
@@ -287,8 +284,7 @@ final class PropagationWorkflow {
         return from.store()
                 .range(stored, -before, before + stored.length(), ObjectStore.Lane.PROMPT)
                 .thenApply(bytes -> {
-                    fresh = bytes;
-                    freshStart = 0;
+                    fresh = List.of(new CommitBytes(target, bytes, 0));
                     snapshotBytes = requireNonNull(fromFresh(stored));
                     return Snapshot.decode(snapshotBytes);
                 });
@@ -359,28 +355,16 @@ final class PropagationWorkflow {
     }
 
     private byte @Nullable [] fromFresh(FileRef file) {
-        int start = startInFresh(file);
-        if (start < 0) {
-            return null;
-        }
-        byte[] bytes = Arrays.copyOfRange(fresh, freshStart + start, freshStart + start + file.length());
-        file.verify(MemorySegment.ofArray(bytes));
-        return bytes;
+        CommitBytes commit = commitWith(file);
+        return commit == null ? null : commit.copyOf(file);
     }
 
-    /** Negative if the file didn't come with the snapshot. */
-    private int startInFresh(FileRef file) {
-        if (!(file.address() instanceof Address.Packed at
-                && target.snapshot().address() instanceof Address.Packed end)) {
-            return -1;
+    private @Nullable CommitBytes commitWith(FileRef file) {
+        for (CommitBytes commit : fresh) {
+            if (commit.has(file)) {
+                return commit;
+            }
         }
-        int start = at.offset() - end.offset() + target.freshBytes();
-        return at.claim() == end.claim()
-                        && at.pack() == end.pack()
-                        && fresh.length > 0
-                        && start + file.length()
-                                <= target.freshBytes() + target.snapshot().length()
-                ? start
-                : -1;
+        return null;
     }
 }

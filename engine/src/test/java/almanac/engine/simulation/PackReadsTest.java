@@ -39,10 +39,7 @@ class PackReadsTest {
         Scene.small(scene -> {
             Machine copy = prepare(scene);
             TableName late = TABLES.getFirst();
-            Network.Hold feed =
-                    scene.network.holdReplies(message -> message.from().equals(copy.id)
-                            && !readsOf(copy).test(message)
-                            && !message.what().startsWith("Ping"));
+            Network.Hold feed = scene.network.holdReplies(feedOf(copy));
             scene.send(scene.edit(late, Edit.Op.PUT, "k1", "a=missed"));
             scene.outside.sleep(100);
             List<Network.Message> sent = new ArrayList<>();
@@ -62,6 +59,55 @@ class PackReadsTest {
             missed.release();
             awaitVersion(scene, copy, List.of(late), 3);
         });
+    }
+
+    @Test
+    void commitsThatAreHeardOfTogetherAreReadTogether() {
+        Scene.small(scene -> {
+            Machine copy = prepare(scene);
+            TableName busy = TABLES.getFirst();
+            Network.Hold feed = scene.network.holdReplies(feedOf(copy));
+            editThrice(scene, busy);
+            Network.Hold reads = scene.network.holdReplies(readsOf(copy));
+            feed.release();
+            scene.outside.sleep(100);
+
+            showsWithoutFurtherReads(scene, copy, reads, busy, 4);
+        });
+    }
+
+    @Test
+    void commitIsReadWhileItsCopyStillWaitsForAnEarlierOne() {
+        Scene.small(scene -> {
+            Machine copy = prepare(scene);
+            TableName busy = TABLES.getFirst();
+            Network.Hold reads = scene.network.holdReplies(readsOf(copy));
+            editThrice(scene, busy);
+
+            showsWithoutFurtherReads(scene, copy, reads, busy, 4);
+        });
+    }
+
+    private static void editThrice(Scene scene, TableName table) {
+        for (int key = 0; key < 3; key++) {
+            scene.send(scene.edit(table, Edit.Op.PUT, "k" + key, "a=new"));
+        }
+        scene.outside.sleep(100);
+    }
+
+    private static void showsWithoutFurtherReads(
+            Scene scene, Machine copy, Network.Hold underWay, TableName table, long version) {
+        assertThat(versionAt(copy, table)).isEqualTo(1);
+        Network.Hold further = scene.network.holdRequests(readsOf(copy));
+        underWay.release();
+        awaitVersion(scene, copy, List.of(table), version);
+        further.release();
+    }
+
+    private static Predicate<Network.Message> feedOf(Machine copy) {
+        return message -> message.from().equals(copy.id)
+                && !readsOf(copy).test(message)
+                && !message.what().startsWith("Ping");
     }
 
     private static Machine prepare(Scene scene) {
