@@ -13,11 +13,16 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowFile;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves files as objects of one owner, a claim or an upload. */
 public final class ObjectWriter {
+    /** Even if half of the store nodes are slow, one of so many names avoids them 255 times in 256. */
+    private static final int CHOICES = 8;
+
     private final Node node;
     private final long owner;
     private @Nullable Label unsavedLabel;
@@ -69,8 +74,8 @@ public final class ObjectWriter {
     /** Saves the frames as a row file, and takes them over: nobody may read them after this call. */
     public FileRef save(RowFile.Frames frames) {
         RowFile.Sealed file = node.await(node.scheduler().compute(() -> RowFile.sealInPlace(frames)));
-        Address.Stored address = new Address.Stored(Address.Kind.BASE, owner, sequence++);
-        introduce(address.kind());
+        introduce(Address.Kind.BASE);
+        Address.Stored address = quickestAddress(file.bytes().length());
         String name = ObjectNames.of(address);
         try {
             if (node.await(node.store().putInPieces(name, file.bytes()))) {
@@ -80,6 +85,15 @@ public final class ObjectWriter {
             putAfter(e, address.kind(), name, file.bytes()::joined);
         }
         return file.at(address);
+    }
+
+    /** An object's name decides which store nodes hold it. So choosing among a few keeps an upload from waiting for the slow ones. */
+    private Address.Stored quickestAddress(int bytes) {
+        List<String> names = LongStream.range(0, CHOICES)
+                .mapToObj(step -> ObjectNames.of(new Address.Stored(Address.Kind.BASE, owner, sequence + step)))
+                .toList();
+        sequence += node.store().quickestOf(names, bytes);
+        return new Address.Stored(Address.Kind.BASE, owner, sequence++);
     }
 
     private FileRef save(Address.Stored address, FileRef inline) {

@@ -24,6 +24,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public int quickestOf(List<String> names, int bytes) {
+        return store.quickestOf(names, bytes);
+    }
+
+    @Override
     public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
         return store.putToFreeRoom(name, content, relief);
     }

@@ -54,6 +54,11 @@ public interface ObjectStore {
         return put(name, content.joined(), Lane.BULK).thenApply(_ -> true);
     }
 
+    /** The index of the name under which a large object would now be saved soonest. It is only a guess, and any name will do. */
+    default int quickestOf(List<String> names, int bytes) {
+        return 0;
+    }
+
     /** A bulk put for which room is kept, if the store can keep any. */
     default CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
         return put(name, content, Lane.BULK);

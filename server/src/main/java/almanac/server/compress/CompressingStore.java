@@ -97,6 +97,11 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     @Override
+    public int quickestOf(List<String> names, int bytes) {
+        return store.quickestOf(names, bytes);
+    }
+
+    @Override
     public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
         return compressed(name, content, bytes -> store.putToFreeRoom(name, bytes, relief));
     }

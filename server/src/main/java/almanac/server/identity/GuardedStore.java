@@ -25,6 +25,11 @@ record GuardedStore(ObjectStore store, VettedMap map) implements ObjectStore {
     }
 
     @Override
+    public int quickestOf(List<String> names, int bytes) {
+        return store.quickestOf(names, bytes);
+    }
+
+    @Override
     public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
         AlmanacException obstacle = map.obstacle();
         return obstacle == null ? store.putToFreeRoom(name, content, relief) : CompletableFuture.failedFuture(obstacle);

@@ -6,6 +6,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,22 @@ final class Placement {
 
     List<Replica> holders(String name) {
         return ranked(name).subList(0, replicas());
+    }
+
+    /** The index of the name whose large put would end first. */
+    int quickestOf(List<String> names, int bytes) {
+        List<Long> burdens =
+                names.stream().map(name -> majorityBurden(name, bytes)).toList();
+        return burdens.indexOf(Collections.min(burdens));
+    }
+
+    /** That of the holders for which a large put would wait. The last holder's doesn't count, so a slow node still gets its share. */
+    private long majorityBurden(String name, int bytes) {
+        return holders(name).stream()
+                .mapToLong(holder -> holder.isResponsive() ? holder.burden(bytes) : Long.MAX_VALUE / replicas())
+                .sorted()
+                .limit(majority())
+                .sum();
     }
 
     int replicas() {

@@ -129,6 +129,11 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     }
 
     @Override
+    public int quickestOf(List<String> names, int bytes) {
+        return placement.quickestOf(names, bytes);
+    }
+
+    @Override
     public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
         return put(name, BufferList.of(content), Lane.BULK, relief).thenAccept(_ -> {});
     }
