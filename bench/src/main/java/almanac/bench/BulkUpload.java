@@ -53,7 +53,7 @@ final class BulkUpload {
     private final List<HttpNode> senders;
     private final Findings findings;
     private final int paceSeconds;
-        private final AtomicLong pacedBytes = new AtomicLong();
+    private final AtomicLong pacedBytes = new AtomicLong();
     private volatile long startNanos = System.nanoTime();
     private volatile long lastByteNanos;
 
@@ -145,8 +145,8 @@ final class BulkUpload {
                     .findFirst();
         }
         startNanos = System.nanoTime();
-        Request status = Request.get(
-                table() + "/uploads/" + open.get().path("upload").asString());
+        Request status =
+                Request.get(table() + "/uploads/" + open.get().path("upload").asString());
         for (; ; Thread.sleep(POLL_INTERVAL)) {
             JsonNode upload = control.call(status).json();
             if (upload.has("error")) {

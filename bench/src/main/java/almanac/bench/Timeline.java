@@ -30,7 +30,9 @@ final class Timeline {
     void add(Timings.Window window) throws IOException {
         StringJoiner row = new StringJoiner(",", Instant.now().getEpochSecond() + "," + window.keys() + ",", "\n");
         for (Timings.Summary summary : window.series()) {
-            row.add(Report.format("%d,%.1f,%.1f,%.1f,%.1f", summary.count(), summary.p50(), summary.p99(), summary.p999(), summary.max()));
+            row.add(Report.format(
+                    "%d,%.1f,%.1f,%.1f,%.1f",
+                    summary.count(), summary.p50(), summary.p99(), summary.p999(), summary.max()));
         }
         Map<String, Long> errors = findings.errors();
         row.add(errors.entrySet().stream()

@@ -381,7 +381,8 @@ final class Lane {
      */
     private void followIfAhead(Link link, PendingLookup lookup, long version) {
         TableName table = lookup.query.table();
-        if ((version > lookup.seen || isOfLag(lookup.lastProblem())) && version >= seen.known(table).seen()) {
+        if ((version > lookup.seen || isOfLag(lookup.lastProblem()))
+                && version >= seen.known(table).seen()) {
             routeOf(lookup).prefer(link.target(), BEHIND_NANOS);
             routes.forgetPreferred(table);
         }

@@ -48,7 +48,8 @@ final class CommitQueues {
     /** The copy must be about to catch up, and {@link #forget} be called once it has. */
     void add(Copy copy, Versioned<Pointer> pointer, long asOfMillis) {
         Deque<Commit> queue = queues.get(copy);
-        long newest = queue == null ? copy.generation() : queue.getLast().pointer().generation();
+        long newest =
+                queue == null ? copy.generation() : queue.getLast().pointer().generation();
         if (pointer.generation() > newest
                 && pointer.get().snapshot().address() instanceof Address.Packed
                 && bytesOf(pointer) <= Math.min(LONGEST_COMMIT_BYTES, freeBytes)) {

@@ -269,7 +269,9 @@ final class PropagationWorkflow {
             return CompletableFuture.completedFuture(false);
         }
         plan = planned;
-        files.stream().filter(file -> commitWith(file) == null).forEach(file -> fetches.put(file, openFiles.read(file)));
+        files.stream()
+                .filter(file -> commitWith(file) == null)
+                .forEach(file -> fetches.put(file, openFiles.read(file)));
         return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture[]::new))
                 .thenApply(_ -> true);
     }
