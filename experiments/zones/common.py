@@ -14,8 +14,10 @@ def stop(loads):
 def crossings(r, start, end):
     "The share of each kind of lookup that a node of another region answered, and the failures."
     reads = [x for x in records(r, start) if x['kind'] == 'read' and x['start'] < end]
-    for label in sorted({x['label'] for x in reads}):
+    for label in sorted({x['label'] for x in reads if x['region'][:2] != 'zh'}):
         of = [x for x in reads if x['label'] == label]
         print(f'  {label}: {sum(r.region(x["copy"]) != x["region"] for x in of if x.get("copy"))} of {len(of)} left their region;',
               'failed', dict(collections.Counter((x['region'], x['error']) for x in of if x.get('error'))))
+    odd = [x for x in reads if x.get('error') or x.get('copy') and r.region(x['copy']) != x['region']]
+    if odd: print('  by second:', dict(collections.Counter((int(x['start'] - start), x['node'], x['table'], x.get('error') or x['copy']) for x in odd)))
 def verdict(r, via): status = r.status(via); log(status.get('verdict'), status.get('reasons'))

@@ -14,8 +14,8 @@ import java.util.function.Function;
  * counts: a holder fetches what it lacks with the index, or after the commit. Tasks only.
  */
 final class RemoteStaging {
-    /** For each holder. Enough to keep a long link full. */
-    private static final int AT_ONCE = 4;
+    /** For each holder. Enough to keep a long link full. A cut wastes what has come of these. */
+    private static final int AT_ONCE = 2;
 
     private static final long CALL_MILLIS = 3_600_000;
 

@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * one order, and a node asks only one that ranks higher, so no two wait for each other. If anything fails, the store still has it. Tasks only.
  */
 public final class Gateways {
-    /** Of each gateway. Enough to keep a long link full. */
-    private static final int AT_ONCE = 4;
+    /** Of each gateway. Enough to keep a long link full. A cut wastes what has come of these. */
+    private static final int AT_ONCE = 2;
 
     private static final long FETCH_MILLIS = 600_000;
 
