@@ -15,7 +15,7 @@ try:
     figures(r, 'steady', t, t + 15); crossings(r, t, t + 15)
     for n in range(3): x = replace(r, 'replace', 'big', ROWS, core, live_on=serving)
     figures(r, 'in the last replace', x['start'], x['end'], only=['edit', 'hot'])
-    log('stored', r.call(core, 'GET', '/v1/usage?by=table')[1]['usage'][0]); verdict(r, core)
+    verdict(r, core)
     t = time.time(); r.cut(F); time.sleep(15); verdict(r, core); r.heal(F); before = r.carried(); time.sleep(12); log('after the cut, MB crossed:', r.by_link(r.carried() - before))
     figures(r, 'in the cut', t, t + 15, only=['hot', 'small', 'big']); crossings(r, t, t + 27)
     stop(loads); check(r, core)
