@@ -115,7 +115,7 @@ class RemoteZonesTest {
                 long version = scene.put("k1", "a=" + edit);
                 scene.cluster.within(
                         135, "the edit shows", () -> Scene.copy(holder, "k1").version() == version);
-                scene.outside.sleep(edit * 7);
+                scene.outside.sleep(edit * 7L);
             }
         });
     }

@@ -109,6 +109,9 @@ final class Placement {
     /** Null unless just one of the object's holders is in the caller's zone, and others are not. */
     @Nullable
     Replica onlyNearHolder(String name) {
+        if (zone.isEmpty()) {
+            return null;
+        }
         List<Replica> near = holders(name).stream().filter(this::isNear).toList();
         return near.size() == 1 && replicas() > 1 ? near.getFirst() : null;
     }

@@ -15,9 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -33,11 +31,6 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     private static final int SHORT_PUT_BYTES = 4 << 20;
 
-    /** For the last replica of a new object to arrive in the caller's zone. Repair brings it if the put didn't. */
-    private static final long NEAR_REPLICA_MILLIS = 5000;
-
-    private static final long NEAR_REPLICA_PAUSE_MILLIS = 50;
-
     private volatile Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -48,6 +41,8 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private final AtomicInteger turn = new AtomicInteger();
     private final RangeReads promptReads;
     private final RangeReads bulkReads;
+
+    private final NearReplicas near;
 
     private final FairQueue largePuts;
 
@@ -75,6 +70,7 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
                 .toList();
         promptReads = new RangeReads(promptGets, Lane.PROMPT, () -> placement);
         bulkReads = new RangeReads(bulkCalls, Lane.BULK, () -> placement);
+        near = new NearReplicas(this::askOf, name -> bulkReads.get(new Wire.Range(name, 0, 0)));
         int putsAtOnce =
                 cluster.spansHosts() ? PUTS_FOR_EACH_NODE * placement.nodes().size() : Integer.MAX_VALUE;
         largePuts = new FairQueue((load, _, _) -> load.inHand() < putsAtOnce);
@@ -115,7 +111,27 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     }
 
     private CompletableFuture<byte[]> read(Wire.Range range, Lane lane) {
-        return search(() -> (lane == Lane.PROMPT ? promptReads : bulkReads).get(range));
+        return lane == Lane.PROMPT
+                ? search(() -> promptReads.get(range))
+                // An empty range only asks whether the object exists.
+                : range.length() == 0
+                        ? search(() -> bulkReads.get(range))
+                        : onceNear(range.name(), () -> bulkReads.get(range));
+    }
+
+    private <T> CompletableFuture<T> onceNear(String name, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<Void> arrival = near.arrival(placement, name);
+        return arrival == null ? search(read) : arrival.thenCompose(_ -> search(read));
+    }
+
+    private CompletableFuture<Wire.Found> askOf(Replica replica, String name) {
+        return bulkCalls
+                .post(
+                        replica.node(),
+                        Wire.READ,
+                        Wire.RANGES.encode(List.of(new Wire.Range(name, 0, 0))),
+                        millis -> millis > Patience.PROMPT_MILLIS || replica.isSuspect())
+                .thenApply(answer -> Wire.ANSWERS.decode(answer).getFirst().found());
     }
 
     @Override
@@ -187,10 +203,12 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     @Override
     public CompletableFuture<Void> stream(String name, long length, Sink sink) {
         ObjectRules.checkRange(name, 0, length);
-        return search(() -> Threads.submit(streams, () -> {
-            streamFromAny(name, length, sink);
-            return null;
-        }));
+        return onceNear(
+                name,
+                () -> Threads.submit(streams, () -> {
+                    streamFromAny(name, length, sink);
+                    return null;
+                }));
     }
 
     @Override
@@ -262,43 +280,19 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     private boolean streamFromAny(Search search, boolean hasty, String name, long length, Sink sink) {
         for (Replica next = search.next(Replica::streamsWell); next != null; next = search.next(Replica::streamsWell)) {
             boolean dispensable = hasty && (search.hasUnasked() || search.isProvenMissing());
-            Replica asked = next;
-            Supplier<Wire.Found> fetch = () -> Downloads.fetch(nextTransferLine(), asked, name, dispensable, source -> {
+            Wire.Found found = Downloads.fetch(nextTransferLine(), next, name, dispensable, source -> {
                 SealedReader reader = new SealedReader(name, source);
                 if (reader.seal().length() != length) {
                     throw ObjectRules.outside(name, 0, length);
                 }
                 reader.readContent(sink::accept);
             });
-            Wire.Found found = fetch.get();
-            if (found == Wire.Found.NO && hasty && next.equals(placement.onlyNearHolder(name)) && exists(name)) {
-                found = onceItHasArrived(next, fetch);
-            }
             if (found == Wire.Found.YES) {
                 return true;
             }
             search.record(next, found);
         }
         return false;
-    }
-
-    private boolean exists(String name) {
-        return get(name, 0, 0, Lane.BULK)
-                .handle((_, failure) -> failure == null)
-                .join();
-    }
-
-    /** A put ends with a majority. Fetching from those would send the object to this zone a second time, and slow the first. */
-    private static Wire.Found onceItHasArrived(Replica near, Supplier<Wire.Found> fetch) {
-        for (long waited = 0; waited < NEAR_REPLICA_MILLIS && near.streamsWell(); waited += NEAR_REPLICA_PAUSE_MILLIS) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NEAR_REPLICA_PAUSE_MILLIS));
-            Wire.Found found = fetch.get();
-            if (found != Wire.Found.NO) {
-                return found;
-            }
-        }
-        near.noteStalledStream();
-        return Wire.Found.NO;
     }
 
     private Line nextTransferLine() {

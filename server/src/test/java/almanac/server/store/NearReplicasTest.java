@@ -1,12 +1,16 @@
 package almanac.server.store;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.port.MissingObjectException;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,10 +21,7 @@ class NearReplicasTest {
     @Test
     void everyObjectIsFirstAskedOfTheCallersZone(@TempDir Path folder) {
         try (StoreCluster cluster = new StoreCluster(folder, 6, Map.of())) {
-            List<NodeConfig> nodes = IntStream.range(0, 6)
-                    .mapToObj(index -> cluster.config().nodes().get(index).in(ZONES.get(index % 3), null))
-                    .toList();
-            ClusterConfig zoned = new ClusterConfig(folder, nodes, Map.of());
+            ClusterConfig zoned = inZones(cluster);
             for (String zone : ZONES) {
                 Placement placement = new Placement(zoned, new Placement(zoned, null, zone));
                 for (int object = 0; object < 100; object++) {
@@ -31,5 +32,35 @@ class NearReplicasTest {
                 }
             }
         }
+    }
+
+    @Test
+    void readWaitsForTheNearReplicaOfAFileThatExists(@TempDir Path folder) {
+        try (StoreCluster cluster = new StoreCluster(folder, 6, Map.of())) {
+            Placement placement = new Placement(inZones(cluster), null, "a");
+            CompletableFuture<Wire.Found> arrives = new CompletableFuture<>();
+            Iterator<CompletableFuture<Wire.Found>> answers = List.of(
+                            completedFuture(Wire.Found.NO), completedFuture(Wire.Found.NO), arrives)
+                    .iterator();
+            NearReplicas near = new NearReplicas(
+                    (_, _) -> answers.next(),
+                    name -> name.equals("base/gone")
+                            ? CompletableFuture.failedFuture(new MissingObjectException(name))
+                            : completedFuture(true));
+
+            assertThat(near.arrival(placement, "base/gone")).isNull();
+            CompletableFuture<Void> arrival = near.arrival(placement, "base/new");
+            assertThat(arrival).isNotDone();
+            arrives.complete(Wire.Found.YES);
+            arrival.join();
+            assertThat(near.arrival(placement, "base/new")).isNull();
+        }
+    }
+
+    private static ClusterConfig inZones(StoreCluster cluster) {
+        List<NodeConfig> nodes = IntStream.range(0, 6)
+                .mapToObj(index -> cluster.config().nodes().get(index).in(ZONES.get(index % 3), null))
+                .toList();
+        return new ClusterConfig(cluster.config().folder(), nodes, Map.of());
     }
 }
