@@ -175,8 +175,13 @@ final class Outages {
     /** Every call of the client library gets its answer, be it a write or an export. Only its exceptions name their class. */
     private static void checkLibrary(Fault fault, List<Call> during, Report report) {
         for (Call call : during) {
-            if (call.reply().path("copy").asString("").equals("client")
-                    || call.reply().at("/error/message").asString("").startsWith("almanac.client.")) {
+            boolean isOfLibrary = call.reply().path("copy").asString("").equals("client")
+                    || call.reply().at("/error/message").asString("").startsWith("almanac.client.");
+            // The workload also asks for versions to come, and whether those are rightly refused is another check.
+            boolean mayBeEarly = call.request() instanceof Request.Lookup lookup
+                    && lookup.minVersion() > 0
+                    && call.code().equals("version_not_reached");
+            if (isOfLibrary && !mayBeEarly) {
                 report.check(Promise.PLANNED_STOPS, call.settled(), () -> fault + ": " + call);
             }
         }

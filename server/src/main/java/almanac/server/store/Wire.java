@@ -116,7 +116,11 @@ final class Wire {
             if (length < 0 || in.getInt(length) != Seal.checksum(in.slice(0, length))) {
                 throw new CorruptFileException("a message fails its checksum");
             }
-            return reader.apply(in.limit(length));
+            T value = reader.apply(in.limit(length));
+            if (in.hasRemaining()) {
+                throw new CorruptFileException("a message has fields that its version lacks");
+            }
+            return value;
         }
 
         Codec<List<T>> list() {
