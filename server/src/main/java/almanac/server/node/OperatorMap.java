@@ -14,6 +14,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.RemotePointerStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -90,9 +91,7 @@ public final class OperatorMap implements AutoCloseable {
         }
         while (revision < wanted) {
             PointerStore.Changes step = Patiently.await(this::nextChanges);
-            if (Level.FAMILY.find(step, "") instanceof Level level) {
-                Preflight.requireSpoken(level);
-            }
+            Optional.ofNullable(Level.FAMILY.find(step, "")).ifPresent(Preflight::requireSpoken);
             if (step.complete()) {
                 values.clear();
             }
