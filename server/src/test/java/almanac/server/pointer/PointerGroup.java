@@ -3,6 +3,7 @@ package almanac.server.pointer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.catalog.Identity;
+import almanac.engine.catalog.Level;
 import almanac.engine.catalog.LostVersions;
 import almanac.engine.catalog.Membership;
 import almanac.engine.catalog.Recovered;
@@ -336,6 +337,7 @@ final class PointerGroup implements AutoCloseable {
         mirror.entries.forEach((key, change) -> values.put(key, new String(change.value(), UTF_8)));
         values.remove(Membership.FAMILY.key(""));
         values.remove(Identity.FAMILY.key(""));
+        values.remove(Level.FAMILY.key(""));
         values.keySet().removeIf(key -> key.startsWith(Runs.FAMILY.prefix()));
         return values;
     }
