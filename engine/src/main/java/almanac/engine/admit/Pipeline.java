@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * whether to refuse the command at its head.
  *
  * <p>The measure is the input's <em>span</em>: how long the client went on sending after that command. A client that sends a batch and
- * waits for the replies limits itself, and is never refused. One that keeps the connection far behind for over a second is overloading
- * the node. Its commands are then refused while the span is over a few milliseconds, the sooner the more their tenant has lately been
+ * waits for the replies limits itself, and is never refused. Nor is one with which the node is catching up, as after a pause or while
+ * its code is being compiled. One that leaves the node ever further behind for over a second is overloading it.
+ * Its commands are then refused while the span is over a few milliseconds, the sooner the more their tenant has lately been
  * served. So the newest input is always there to be worked on, and a quiet tenant on the same connection hardly waits.
  * It belongs to the connection's thread.
  */
@@ -17,6 +18,10 @@ public final class Pipeline {
     private static final long BEHIND_MILLIS = 100;
 
     private static final long LONG_SPAN_MICROS = 250_000;
+
+    /** Answers that are so late must come sooner with time, even if the client's own limit keeps them from coming later. */
+    private static final long USELESS_SPAN_MICROS = 1000 * Work.LOOKUP.patienceMillis;
+
     private static final long GRACE_MILLIS = 1500;
 
     /** The bounds of the span at which a tenant with the typical share is refused. */
@@ -32,7 +37,12 @@ public final class Pipeline {
 
     private final Runnable onRefusals;
     private long dryAtMillis;
-    private long shortAtMillis;
+
+    /** When the grace began, and the span then and halfway through it. */
+    private long graceAtMillis;
+
+    private long firstSpanMicros;
+    private long middleSpanMicros;
     private boolean wasDry = true;
     private boolean isBehind;
 
@@ -65,14 +75,29 @@ public final class Pipeline {
         dryAtMillis = wasDry ? nowMillis : dryAtMillis;
         boolean isSending = 1000 * (nowMillis - lastArrivalMillis) < LONG_SPAN_MICROS;
         boolean isLong = isBehind && isSending && (hasUnseen || spanMicros > LONG_SPAN_MICROS);
-        shortAtMillis = isLong ? shortAtMillis : nowMillis;
         wasDry = false;
         isBehind = nowMillis - dryAtMillis >= BEHIND_MILLIS;
+        boolean isGraceOver = nowMillis - graceAtMillis >= GRACE_MILLIS;
         if (shares == null
                 && isLong
-                && (nowMillis - shortAtMillis >= GRACE_MILLIS || nowMillis - reviewedAtMillis < RELAPSE_MILLIS)) {
+                && ((isGraceOver && (hasUnseen || isLosing(spanMicros)))
+                        || nowMillis - reviewedAtMillis < RELAPSE_MILLIS)) {
             beginRefusing(nowMillis);
         }
+        if (!isLong || isGraceOver || shares != null) {
+            graceAtMillis = nowMillis;
+            firstSpanMicros = spanMicros;
+        }
+        middleSpanMicros = nowMillis - graceAtMillis <= GRACE_MILLIS / 2 ? spanMicros : middleSpanMicros;
+    }
+
+    /** In a surge the span grows evenly. On cold code it grows ever more slowly, and then shrinks. */
+    private boolean isLosing(long spanMicros) {
+        long earlierGrowth = middleSpanMicros - firstSpanMicros;
+        long laterGrowth = spanMicros - middleSpanMicros;
+        return spanMicros >= USELESS_SPAN_MICROS
+                ? laterGrowth > -LONG_SPAN_MICROS / 2
+                : spanMicros > firstSpanMicros && laterGrowth > 0 && 3 * laterGrowth > 2 * earlierGrowth;
     }
 
     private void beginRefusing(long nowMillis) {
@@ -98,7 +123,6 @@ public final class Pipeline {
         boolean wasSilent = nowMillis - reviewedAtMillis > RELAPSE_MILLIS;
         if (9 * refusedBytes <= servedBytes || wasSilent) {
             shares = null;
-            shortAtMillis = nowMillis;
         } else {
             onRefusals.run();
         }

@@ -1,7 +1,7 @@
 package almanac.engine.admit;
 
 /**
- * Tells overload from a burst or a pause. A {@link FairQueue} is overloaded once its backlog has stayed long, and hardly shrunk, through
+ * Tells overload from a burst or a pause. A {@link FairQueue} is overloaded once its backlog has stayed long, and hardly shrunk from its longest, through
  * two seconds in which work kept ending. It stays so until a second passes without a refusal.
  *
  * <p>A refusal costs an event loop nearly as much as an answer, and frees its connection for the next request. So where the loops are the
@@ -32,7 +32,7 @@ final class StandingQueue {
     private long endedAtMillis;
     private long workedMillis;
     private long stoodMillis;
-    private int requestsAtFirst;
+    private int mostRequests;
     private boolean isOn;
     private long refusedAtMillis;
     private long rangAtMillis;
@@ -88,10 +88,10 @@ final class StandingQueue {
         } else if (requests < MANY_REQUESTS && longestWaitMillis < GRACE_MILLIS) {
             stoodMillis = 0;
         } else {
-            requestsAtFirst = stoodMillis == 0 ? requests : requestsAtFirst;
+            mostRequests = stoodMillis == 0 ? requests : Math.max(mostRequests, requests);
             stoodMillis += gapMillis;
             if (stoodMillis >= graceMillis) {
-                isOn = requests >= 0.8 * requestsAtFirst;
+                isOn = requests >= 0.8 * mostRequests;
                 stoodMillis = 0;
                 refusedAtMillis = nowMillis;
                 refusalsPerAnswer = 1;

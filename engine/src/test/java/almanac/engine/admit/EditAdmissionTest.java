@@ -40,6 +40,7 @@ class EditAdmissionTest {
     private long nowMicros;
     private long eventCount;
     private long busyUntilMicros;
+    private long coldUntilMicros;
     private long answerMicros = 10_000;
     private double jitter;
     private boolean lookupsAreRefused;
@@ -105,6 +106,15 @@ class EditAdmissionTest {
 
         assertThat(refusalMillis).isEmpty();
         assertThat(flooded).isEqualTo(4000 * 15);
+    }
+
+    @Test
+    void backlogOfColdCodeThatIsAlreadyShrinkingIsNotRefused() {
+        coldUntilMicros = 2_100_000;
+        sendAtRate(4000, 0, 15, () -> random.nextBoolean() ? "busy" : "tenant" + random.nextInt(3000));
+        run();
+
+        assertThat(refusalMillis).isEmpty();
     }
 
     @Test
@@ -315,7 +325,7 @@ class EditAdmissionTest {
     }
 
     private void commit(Edit edit) {
-        busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + MICROS_PER_EDIT;
+        busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + (busyUntilMicros < coldUntilMicros ? 10 : 1) * MICROS_PER_EDIT;
         long micros = (long) (answerMicros * Math.exp(jitter * random.nextGaussian()));
         after(busyUntilMicros + micros - nowMicros, () -> edit.outcome().complete(true));
     }

@@ -19,6 +19,7 @@ class PipelineTest {
     private final Pipeline pipeline = new Pipeline(() -> {});
     private final Deque<Command> input = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
+    private IntUnaryOperator capacity = _ -> PER_MILLI;
     private long nowMillis;
     private int answered;
     private int refused;
@@ -69,6 +70,38 @@ class PipelineTest {
         assertThat(refused).isZero();
     }
 
+    @Test
+    void nodeThatMeetsItsWholeLoadWithColdCodeRefusesNothing() {
+        capacity = millis -> Math.min(PER_MILLI, 1 + millis * millis / 200_000);
+        run(10_000, _ -> PER_MILLI / 3);
+
+        assertThat(longestWaitMillis).isGreaterThan(1000);
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void nodeThatIsCatchingUpAfterAPauseRefusesNothing() {
+        capacity = millis -> millis >= 1000 && millis < 2000 ? 0 : PER_MILLI;
+        run(10_000, _ -> PER_MILLI * 4 / 5);
+
+        assertThat(longestWaitMillis).isGreaterThanOrEqualTo(1000);
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void surgeThatMeetsColdCodeIsRefusedAllTheSame() {
+        capacity = millis -> Math.min(PER_MILLI, 1 + millis * millis / 200_000);
+        run(5000, _ -> PER_MILLI * 3 / 2);
+
+        assertThat(pipeline.isOverloaded()).isTrue();
+    }
+
+    @Test
+    void clientWhoseOwnLimitKeepsItSecondsBehindIsRefused() {
+        run(8000, _ -> Math.min(20 * PER_MILLI, 3000 * PER_MILLI - input.size()));
+        assertThat(refused).isPositive();
+    }
+
     private void forgetCounts() {
         answered = 0;
         refused = 0;
@@ -89,7 +122,7 @@ class PipelineTest {
         if (pipeline.isOverloaded()) {
             pipeline.review(nowMillis);
         }
-        for (int left = PER_MILLI; left > 0 && !input.isEmpty(); input.remove()) {
+        for (int left = capacity.applyAsInt((int) nowMillis); left > 0 && !input.isEmpty(); input.remove()) {
             Command command = input.element();
             int bytes = command.tenant() == QUIET ? COMMAND_BYTES / 10 : COMMAND_BYTES;
             longestWaitMillis = Math.max(longestWaitMillis, nowMillis - command.arrivalMillis());
