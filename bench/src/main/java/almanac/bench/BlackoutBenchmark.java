@@ -2,6 +2,7 @@ package almanac.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
         description = "Kill all nodes under load, and time how soon they are ready and within the guards.")
 final class BlackoutBenchmark extends UnderLoad {
 
-    private static final double READY_SECONDS = 10;
+    private static final double READY_SECONDS = 5;
     private static final double GUARDS_SECONDS = 5;
 
     /** So many windows in a row within the guards end the start's effect. */
@@ -37,6 +38,13 @@ final class BlackoutBenchmark extends UnderLoad {
             converter = Count.Positive.class,
             description = "How often. The figures are of the worst. Default: ${DEFAULT-VALUE}.")
     int rounds = 1;
+
+    @Option(
+            names = "--backlog",
+            paramLabel = "SECONDS",
+            converter = Count.class,
+            description = "So many seconds' edits wait at the start, on top of the load. Default: ${DEFAULT-VALUE}.")
+    int backlogSeconds = 60;
 
     private @Nullable Testbed testbed;
     private double worstReadySeconds;
@@ -69,12 +77,24 @@ final class BlackoutBenchmark extends UnderLoad {
     @Override
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {
         for (int round = 0; round < rounds; round++) {
-            double readySeconds = requireNonNull(testbed).killAndRestart();
+            QueuedEdits backlog = new QueuedEdits(run, load, backlogSeconds * load.edits, data.seed + 1 + round);
+            LocalCluster nodes = requireNonNull(testbed).ownCluster();
+            nodes.killAll();
+            long startNanos = System.nanoTime();
+            backlog.start();
+            nodes.up();
+            double readySeconds = secondsSince(startNanos);
             int firstWindow = timings.windows().size();
             report.line("ready", "after %.1f s; CPU s since each process began: %s", readySeconds, run.usage.cpu());
             report.errors("until then", run.model.findings);
             Thread.sleep(Duration.ofSeconds(watchSeconds));
             judge(readySeconds, firstWindow, timings, report);
+            double drainSeconds = (backlog.awaitEndNanos() - startNanos) / 1e9 - readySeconds;
+            report.line(
+                    drainSeconds <= backlogSeconds ? "target" : "MISSED",
+                    "the backlog of %d s was gone %.1f s after all were ready",
+                    backlogSeconds,
+                    drainSeconds);
         }
     }
 

@@ -311,6 +311,7 @@ public final class RunningNode implements AutoCloseable {
         if (parser != null || self.has(Role.COMMIT) || self.has(Role.SERVE)) {
             Rehearsals.start(engine, parser);
         }
+        StartTimes.log(engine);
         own(new Departure(door, engine, pointerService, http, httpLoops, respLoops));
     }
 
