@@ -264,9 +264,13 @@ public final class FairQueue {
             if (!admits(next)) {
                 break;
             }
-            remove(next);
-            begin(next, nowMillis);
-            decided.add(() -> next.turn.complete(next));
+            if (overload.isStale(nowMillis - next.sinceMillis)) {
+                refuse(next, refusal);
+            } else {
+                remove(next);
+                begin(next, nowMillis);
+                decided.add(() -> next.turn.complete(next));
+            }
         }
         while (overload.isOn()
                 && !oldestFirst.isEmpty()
@@ -288,7 +292,7 @@ public final class FairQueue {
 
     /** The work in hand may never end. */
     private void setAlarm(long nowMillis) {
-        long waitMillis = overload.isOn() ? StandingQueue.PATIENCE_MILLIS : patienceMillis;
+        long waitMillis = overload.isCrowded() ? StandingQueue.PATIENCE_MILLIS : patienceMillis;
         long oldestEndMillis = oldestFirst.getFirst().sinceMillis + waitMillis + 1;
         long endMillis =
                 Math.min(oldestEndMillis, byDeadline.isEmpty() ? Long.MAX_VALUE : byDeadline.first().deadlineMillis);

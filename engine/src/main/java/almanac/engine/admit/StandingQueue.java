@@ -16,6 +16,11 @@ final class StandingQueue {
     private static final int MANY_REQUESTS = 1536;
 
     private static final long GRACE_MILLIS = 2000;
+
+    /** So many requests, for this long, are no burst. The {@link Window} then holds back more, though nothing is refused yet. */
+    static final int CROWD = 1024;
+
+    private static final long CROWDED_MILLIS = 300;
     private static final long CALM_MILLIS = 1000;
 
     /** A gap between two events counts as no more than this. So a failover or a collection adds little. */
@@ -32,10 +37,12 @@ final class StandingQueue {
     private long endedAtMillis;
     private long workedMillis;
     private long stoodMillis;
+    private long crowdedMillis;
     private int mostRequests;
     private boolean isOn;
     private long refusedAtMillis;
     private long rangAtMillis;
+    private long lateAtMillis = Long.MIN_VALUE / 2;
     private double refusalsPerAnswer;
     private double affordable;
 
@@ -55,6 +62,20 @@ final class StandingQueue {
 
     boolean isOn() {
         return isOn;
+    }
+
+    boolean isCrowded() {
+        return isOn || crowdedMillis >= CROWDED_MILLIS;
+    }
+
+    /** Whether the node's own processors have just been short, which no wider window would mend. Known only in a crowd. */
+    boolean isStarved(long nowMillis) {
+        return nowMillis - lateAtMillis < CALM_MILLIS;
+    }
+
+    /** Under overload, the client of work that has waited so long has most likely given up. */
+    boolean isStale(long waitedMillis) {
+        return isOn && waitedMillis > CALM_MILLIS;
     }
 
     /** A clock that runs only while work keeps ending. */
@@ -82,6 +103,8 @@ final class StandingQueue {
         long gapMillis = Math.min(nowMillis - endedAtMillis, LONGEST_GAP_MILLIS);
         endedAtMillis = nowMillis;
         workedMillis += gapMillis;
+        // The count dips whenever a round's answers have left and their clients' next requests are still unread.
+        crowdedMillis = Math.clamp(crowdedMillis + (requests < CROWD ? -gapMillis : gapMillis), 0, 2 * CROWDED_MILLIS);
         if (isOn) {
             // What isn't used is kept for about one window's worth of answers.
             affordable = Math.min(affordable + refusalsPerAnswer, 256 * refusalsPerAnswer);
@@ -103,7 +126,9 @@ final class StandingQueue {
     void rang(long dueMillis, long nowMillis) {
         long gapMillis = Math.min(nowMillis - rangAtMillis, LONGEST_GAP_MILLIS);
         rangAtMillis = nowMillis;
-        double factor = nowMillis - dueMillis >= LATE_MILLIS ? 0.7 : 1 + (double) gapMillis / LONGEST_GAP_MILLIS;
+        boolean isLate = nowMillis - dueMillis >= LATE_MILLIS;
+        lateAtMillis = isLate ? nowMillis : lateAtMillis;
+        double factor = isLate ? 0.7 : 1 + (double) gapMillis / LONGEST_GAP_MILLIS;
         refusalsPerAnswer =
                 Math.clamp(factor * refusalsPerAnswer, FEWEST_REFUSALS_PER_ANSWER, MOST_REFUSALS_PER_ANSWER);
     }

@@ -11,9 +11,6 @@ final class Window implements FairQueue.Limit {
     /** A tenant with less than this in hand waits only in a crowd, or under overload. */
     static final long QUIET = 32;
 
-    /** With this much in hand, and a little for each tenant, all get equal shares. Otherwise a flood of hundreds of tenants would never wait. */
-    private static final long CROWD = 1024;
-
     private static final long NARROWEST = 4 * QUIET;
 
     /** Where work is slow even when idle, as on a distant store, the window has room for this much in a millisecond from the start. */
@@ -67,18 +64,19 @@ final class Window implements FairQueue.Limit {
     }
 
     /**
-     * The tenants that wait share the window. Without overload the quiet ones come on top of it, and widen it, since many of them with
-     * work in hand mean that the cluster is slow for all. Under overload, a tenant below its equal share may still go past the window.
+     * The tenants that wait share the window. In a burst the quiet ones come on top of it, since many of them with
+     * work in hand mean that the cluster is slow for all. Once a crowd has lasted, only a tenant below its equal share may go past the window.
      * So work that is stuck shuts out only its own tenant.
      */
     @Override
     public boolean admits(FairQueue.Load load, long held, long weight) {
-        long crowd = Math.max(CROWD, 2 * width) + 3L * load.tenants();
+        // With this much in hand all get equal shares. Otherwise a flood of hundreds of tenants would never wait.
+        long crowd = Math.max(StandingQueue.CROWD, 2 * width) + 3L * load.tenants();
         boolean admits;
         if (load.inHand() < width) {
             admits = true;
-        } else if (overload.isOn()) {
-            admits = held * load.tenants() < width && load.inHand() < 2 * width;
+        } else if (overload.isCrowded()) {
+            admits = held * Math.max(1, load.waitingTenants()) < width && load.inHand() < 2 * width;
         } else if (load.inHand() >= crowd) {
             admits = held * load.tenants() < crowd;
         } else {
@@ -124,8 +122,10 @@ final class Window implements FairQueue.Limit {
         boolean wasLimit = hasHeldBack && !yields;
         rate += (lastRate - rate) * Math.min(0.5, spanMillis / RATE_MILLIS);
         earlierRate = Math.max(rate, 0.997 * earlierRate);
-        learnTimes(
-                meanMillis, wasLimit && Math.max(rate, lastRate) < 0.6 * earlierRate, wasLimit && width == NARROWEST);
+        // With far more in hand than its width, the window can't be why the rate fell.
+        boolean wasTight = wasLimit && lastRate * meanMillis <= 2.5 * width;
+        boolean fell = Math.max(rate, lastRate) < 0.6 * earlierRate && !overload.isStarved(nowMillis);
+        learnTimes(meanMillis, wasTight && fell, wasTight && width == NARROWEST);
 
         long mayQueueMillis = nowMillis - sharedAtMillis > ALONE_MILLIS ? 10 * delayMillis : delayMillis;
         double mayTakeMillis = mayQueueMillis + 1.5 * Math.max(idleMillis, slowMillis);

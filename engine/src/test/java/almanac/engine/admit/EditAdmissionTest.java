@@ -98,6 +98,19 @@ class EditAdmissionTest {
     }
 
     @Test
+    void surgeOfHundredsOfTenantsThatSlowsTheCommitterDoesNotWidenTheWindow() {
+        sendQuietEdits();
+        sendAtRate(6000, 0, 2, () -> "tenant" + random.nextInt(200));
+        sendAtRate(15_000, 2, 12, () -> "tenant" + random.nextInt(200));
+        // New connections and rare branches take the committer's time just as the surge begins.
+        after(2_000_000, () -> coldUntilMicros = 2_700_000);
+        after(4_000_000, quietMillis::clear);
+        run();
+
+        assertThat(percentile(quietMillis, 99)).isLessThan(150);
+    }
+
+    @Test
     void pauseOfSecondsUnderAnOrdinaryLoadRefusesNothing() {
         sendQuietEdits();
         sendAtRate(4000, 0, 15, () -> random.nextBoolean() ? "busy" : "tenant" + random.nextInt(3000));
