@@ -10,7 +10,7 @@ final class RecentShares {
     /** All counts are halved at this total, which is some milliseconds of lookups. */
     private static final long MOST_BYTES = 512 << 10;
 
-    /** However far behind a connection is, each tenant may have an equal share of this part of what is refused, and of most of what is served. */
+    /** However far behind a connection is, each tenant may have an equal share of this part of what is refused, or of most of what is served. */
     private static final int LEAST_PART = 16;
 
     private final int[] counts = new int[1 << BITS];
@@ -37,7 +37,7 @@ final class RecentShares {
     boolean refuseAbove(int tenantHash, int bytes, long numerator, long denominator) {
         long count = counts[slotOf(tenantHash)];
         boolean refuses =
-                count * denominator > typical * numerator && count * tenants > total * 3 / 4 + refused / LEAST_PART;
+                count * denominator > typical * numerator && count * tenants > Math.max(total * 3 / 4, refused / LEAST_PART);
         refused += refuses ? bytes : 0;
         return refuses;
     }
