@@ -23,6 +23,7 @@ final class Reader {
     private static final int HTTP_CONNECTIONS = 32;
     private static final int CATCH_UP_MILLIS = 20;
     private static final int RETRY_MILLIS = 10;
+    private static final int LONGEST_RETRY_MILLIS = 500;
     private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     final EventLoop loop;
@@ -103,9 +104,11 @@ final class Reader {
                 listener.done(error == null ? null : model.describe(table, copy) + " keeps answering " + error);
             } else {
                 model.findings.error("probe " + error);
+                // As a client backs off. Otherwise the probes of an outage would take cores from the nodes that start.
+                long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
                 loop.schedule(
                         () -> insist(table, copy, keys, version, listener, startNanos),
-                        RETRY_MILLIS,
+                        Math.clamp(waitedMillis / 4, RETRY_MILLIS, LONGEST_RETRY_MILLIS),
                         TimeUnit.MILLISECONDS);
             }
         });

@@ -180,10 +180,12 @@ final class Follower {
     private void awaitRoom() {
         // One batch does the counting for all.
         counting.with(() -> {
-            while (behind.stream()
-                            .filter(copy -> copy.view() == null && copy.setback == null)
-                            .count()
-                    > 2L * loads.mostReadAhead) {
+            long most = 2L * loads.mostReadAhead;
+            while (behind.size() > most
+                    && behind.stream()
+                                    .filter(copy -> copy.view() == null && copy.setback == null)
+                                    .count()
+                            > most) {
                 scheduler.sleep(ROOM_MILLIS);
             }
             return true;
@@ -271,7 +273,8 @@ final class Follower {
         long generation = copy.wanted != null
                 ? copy.wanted.generation()
                 : copy.sleeper != null ? copy.sleeper.generation() : Long.MAX_VALUE;
-        return generation < Tenant.generation(catalog, copy.name.tenant());
+        // A new copy spares the start the decoding of its tenant.
+        return generation != Long.MAX_VALUE && generation < Tenant.generation(catalog, copy.name.tenant());
     }
 
     private @Nullable Versioned<Pointer> existing(String name) {

@@ -103,7 +103,8 @@ final class MemberDisk {
     List<LogEntryProto> entriesAfter(Promises promises) throws IOException {
         Position applied = promises.applied().image().position();
         List<LogEntryProto> entries = new ArrayList<>();
-        for (LogSegmentPath segment : segments(currentRun().orElseThrow(() -> new IOException(folder + " is empty")))) {
+        Path run = currentRun().orElseThrow(() -> new IOException(folder + " is empty"));
+        for (LogSegmentPath segment : segmentsFrom(run, applied.index())) {
             read(segment, entry -> {
                 if (entry.getIndex() == applied.index() && entry.getTerm() != applied.term()) {
                     throw new CorruptFileException("the log has another entry " + applied.index());
@@ -151,7 +152,7 @@ final class MemberDisk {
             Image snapshot = Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT)));
             PointerMap map = PointerMap.forReplay(snapshot);
             List<Voters> voters = new ArrayList<>(List.of(snapshot.voters()));
-            for (LogSegmentPath segment : segments(run.get())) {
+            for (LogSegmentPath segment : segmentsFrom(run.get(), snapshot.position().index())) {
                 read(segment, entry -> {
                     replay(entry, map);
                     if (entry.hasConfigurationEntry()
@@ -206,6 +207,18 @@ final class MemberDisk {
                     .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
                     .toList();
         }
+    }
+
+    /** The log is kept back to the snapshot before the last, so half of it may be of no use to a start. */
+    private static List<LogSegmentPath> segmentsFrom(Path run, long index) throws IOException {
+        return segments(run).stream()
+                .filter(segment -> isOpen(segment.getPath()) || lastIndexOf(segment) >= index)
+                .toList();
+    }
+
+    private static long lastIndexOf(LogSegmentPath closed) {
+        String name = closed.getPath().getFileName().toString();
+        return Long.parseLong(name.substring(name.lastIndexOf('-') + 1));
     }
 
     private static boolean isOpen(Path segment) {
