@@ -1,6 +1,7 @@
 package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
@@ -174,7 +175,7 @@ public final class Reads {
         if (after < 0 || after > known.version()) {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
         }
-        node.catalog().awaitUntil(() -> node.pointer(name).get().version() > after, waitMillis);
+        node.catalog().awaitRecord(Pointer.FAMILY.key(name.toString()), () -> node.pointer(name).get().version() > after, waitMillis);
         history.chargeBase(name, charge);
         Table current = node.table(name);
         return History.unlessExpired(node, name, () -> {

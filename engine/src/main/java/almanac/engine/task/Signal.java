@@ -22,6 +22,10 @@ public final class Signal {
         }
     }
 
+    public boolean hasWaiters() {
+        return waiting != null;
+    }
+
     /** Waits until the condition holds or the time is up, and returns whether it holds. */
     public boolean awaitUntil(Scheduler scheduler, BooleanSupplier condition, long millis) {
         assert scheduler.isCurrent();

@@ -8,6 +8,7 @@ import almanac.engine.core.TableName;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.PoolOptions;
@@ -36,6 +37,10 @@ final class Forwarder {
     private final PeerNetwork network;
     private final Engine engine;
     private final HttpClientAgent client;
+
+    /** Thousands of long polls would take all the connections that are kept, and uploads would wait behind theirs for new ones. */
+    private final HttpClientAgent pollClient;
+
     private final PartTurns partTurns = new PartTurns();
 
     Forwarder(Roster roster, PeerNetwork network, Engine engine) {
@@ -44,10 +49,12 @@ final class Forwarder {
         this.engine = engine;
         // Shorter than a node keeps an idle connection, or a request could leave on one just as it is closed.
         int keptSeconds = (int) Math.min(20, roster.atStart().setting("stall_seconds", 60));
-        client = PeerNetwork.eventLoops(2)
-                .createHttpClient(
-                        network.clientOptions().setMaxChunkSize(256 << 10).setKeepAliveTimeout(keptSeconds),
-                        new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS).setMaxWaitQueueSize(MAX_CONNECTIONS));
+        Vertx loops = PeerNetwork.eventLoops(2);
+        Supplier<HttpClientAgent> pool = () -> loops.createHttpClient(
+                network.clientOptions().setMaxChunkSize(256 << 10).setKeepAliveTimeout(keptSeconds),
+                new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS).setMaxWaitQueueSize(MAX_CONNECTIONS));
+        client = pool.get();
+        pollClient = pool.get();
     }
 
     /** {@code here} answers the request if this node turns out to be the builder. */
@@ -134,7 +141,7 @@ final class Forwarder {
         HttpServerRequest request = exchange.request;
         String uri = request.query() == null ? request.path() : request.path() + "?" + request.query();
         return network.open(
-                        client,
+                        exchange.entry().route().path().endsWith("/changes") ? pollClient : client,
                         network.request(
                                 request.method(), node.host(), node.url().getPort(), ascii(uri)))
                 .toCompletionStage()
