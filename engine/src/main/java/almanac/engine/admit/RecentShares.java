@@ -36,8 +36,8 @@ final class RecentShares {
     /** Refuses so many bytes if the tenant's share is above that fraction of the typical one. */
     boolean refuseAbove(int tenantHash, int bytes, long numerator, long denominator) {
         long count = counts[slotOf(tenantHash)];
-        boolean refuses =
-                count * denominator > typical * numerator && count * tenants > Math.max(total * 3 / 4, refused / LEAST_PART);
+        boolean refuses = count * denominator > typical * numerator
+                && count * tenants > Math.max(total * 3 / 4, refused / LEAST_PART);
         refused += refuses ? bytes : 0;
         return refuses;
     }

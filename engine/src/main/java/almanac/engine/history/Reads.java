@@ -175,7 +175,11 @@ public final class Reads {
         if (after < 0 || after > known.version()) {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
         }
-        node.catalog().awaitRecord(Pointer.FAMILY.key(name.toString()), () -> node.pointer(name).get().version() > after, waitMillis);
+        node.catalog()
+                .awaitRecord(
+                        Pointer.FAMILY.key(name.toString()),
+                        () -> node.pointer(name).get().version() > after,
+                        waitMillis);
         history.chargeBase(name, charge);
         Table current = node.table(name);
         return History.unlessExpired(node, name, () -> {

@@ -338,7 +338,8 @@ class EditAdmissionTest {
     }
 
     private void commit(Edit edit) {
-        busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + (busyUntilMicros < coldUntilMicros ? 10 : 1) * MICROS_PER_EDIT;
+        busyUntilMicros =
+                Math.max(busyUntilMicros, nowMicros) + (busyUntilMicros < coldUntilMicros ? 10 : 1) * MICROS_PER_EDIT;
         long micros = (long) (answerMicros * Math.exp(jitter * random.nextGaussian()));
         after(busyUntilMicros + micros - nowMicros, () -> edit.outcome().complete(true));
     }

@@ -152,7 +152,8 @@ final class MemberDisk {
             Image snapshot = Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT)));
             PointerMap map = PointerMap.forReplay(snapshot);
             List<Voters> voters = new ArrayList<>(List.of(snapshot.voters()));
-            for (LogSegmentPath segment : segmentsFrom(run.get(), snapshot.position().index())) {
+            for (LogSegmentPath segment :
+                    segmentsFrom(run.get(), snapshot.position().index())) {
                 read(segment, entry -> {
                     replay(entry, map);
                     if (entry.hasConfigurationEntry()
