@@ -306,7 +306,9 @@ final class Member implements AutoCloseable {
                 pauseMillis = steady || isSpare() || guard.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
             } catch (IOException | RuntimeException e) {
                 note("trying again after " + AlmanacException.unwrap(e));
-                pauseMillis = FAILURE_PAUSE_MILLIS;
+                // When all start together, the store is only a moment behind.
+                boolean awaitsStore = comeback != null && AlmanacException.unwrap(e) instanceof AlmanacException;
+                pauseMillis = awaitsStore ? POLL_MILLIS : FAILURE_PAUSE_MILLIS;
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
         }
