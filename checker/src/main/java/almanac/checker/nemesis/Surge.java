@@ -93,7 +93,7 @@ final class Surge {
                 clients.execute(() -> keepLookingUp(serving, clients));
                 try {
                     Thread.sleep(LENGTH);
-                    freezeACommitter(committer, serving);
+                    freezeACommitter(committer);
                     Thread.sleep(LENGTH);
                 } finally {
                     isOver = true;
@@ -119,9 +119,9 @@ final class Surge {
     }
 
     /** Its writes are then passed on to the other committers, which have the least room while the first may yet save them. */
-    private void freezeACommitter(Node flooded, Node serving) throws IOException, InterruptedException {
+    private void freezeACommitter(Node flooded) throws IOException, InterruptedException {
         List<Node> others = cluster.withRole("commit").stream()
-                .filter(node -> !node.equals(flooded) && !node.equals(serving))
+                .filter(node -> !node.equals(flooded) && node.roles().size() == 1)
                 .toList();
         if (!others.isEmpty()) {
             new Faults(scene).make(Kind.PAUSE, List.of(scene.pick(others)));
